@@ -191,7 +191,7 @@ func TestASubscriberStaysForAsLongAsItReads(t *testing.T) {
 		for upToDate := 0; upToDate < len(cells); time.Sleep(10 * time.Millisecond) {
 			var m apiv1.Multiplier
 			if !lines.Scan() || protojson.Unmarshal(lines.Bytes(), &m) != nil {
-				t.Fatalf("the stream ended with %d cells up to date: %v", upToDate, lines.Err())
+				t.Fatalf("the stream ended with %d of %d cells up to date, at %q: %v", upToDate, len(seen), lines.Bytes(), lines.Err())
 			}
 			if m.Version <= seen[m.Cell] {
 				t.Fatalf("got %v after version %d", &m, seen[m.Cell])

@@ -179,7 +179,7 @@ const (
 
 // take returns the next few cells' values, and wakes again if more are due.
 func (s *Subscriber) take(from *latest, judge func(*Publication) verdict) (quotes []Publication, err error) {
-	for ; len(s.queue) > 0 && len(quotes) < quotesPerTake; s.queue = s.queue[1:] {
+	for ; len(s.queue) > 0 && len(quotes)+bits.OnesCount64(s.unsent[s.queue[0]]) <= quotesPerTake; s.queue = s.queue[1:] {
 		page := s.queue[0]
 		var waiting uint64
 		var awaits [2]bool
