@@ -197,11 +197,17 @@ func TestAnAddedLogTakesNothingUntilItIsCounted(t *testing.T) {
 			if query.GetReady() {
 				lost++
 			}
-			return query.GetReady()
+			_, detour := msg.(*shardpb.Detour) // a query within one node is never lost, so the twin must not hear of the count either
+			return query.GetReady() || detour || greetsAs(func(p *shardpb.Pairing) bool { return p.Shards > 1 })(msg)
 		}
 		r.beginGrowth()
 		if r.pass(8 * time.Second); lost == 0 {
 			r.fail(errors.New("no log was ready to be counted"))
+		}
+		for _, n := range r.nodes() {
+			if n.offer(event.Shard(r.shape.cluster.Shards)) == nil {
+				r.fail(fmt.Errorf("lost: %s took an event in a log that the twin isn't known to read", n.Name))
+			}
 		}
 		r.Network.Lose = nil
 		r.useAddedLogs()
