@@ -27,7 +27,8 @@ func (r *gapReporter) report(gaps []*apiv1.Gap) {
 	defer r.mu.Unlock()
 	for _, gap := range gaps {
 		covers := func(old *apiv1.Gap) bool {
-			return old.Region == gap.Region && old.AfterMs <= gap.AfterMs && (gap.ThroughMs <= old.ThroughMs || gap.Growing && old.Growing)
+			grown := old.Growing && gap.Growing && gap.AfterMs <= old.ThroughMs
+			return old.Region == gap.Region && old.AfterMs <= gap.AfterMs && (gap.ThroughMs <= old.ThroughMs || grown)
 		}
 		if slices.ContainsFunc(r.reported, covers) {
 			continue
