@@ -24,11 +24,14 @@ const (
 	Unsaved // bytes of the windows that the next checkpoint frees
 
 	Digests // bytes of one shard's digests of events, which are on its disk: see MayKeepDigests
-	Early   // bytes of the windows that events take until their time has come
+	Early   // bytes of the windows that events take until their time has come; the first of EarlyAccounts
 
-	Accounts = iota
+	Accounts = int(Early) + EarlyAccounts
 	Stores   = int(Totals)
 )
+
+// EarlyAccounts is how many accounts early events have. The first one's charges last for --max-ahead, and each next one's half as long.
+const EarlyAccounts = 8
 
 func (s Store) String() string {
 	return [Stores]string{"identities", "cells", "windows", "disk", "checkpoints"}[s]
@@ -56,7 +59,11 @@ type Amounts [Accounts]int64
 func (a Amounts) In(s Store) int64 {
 	switch s {
 	case Windows:
-		return a[Windows] + a[Unsaved] + a[Early] + a[Cells]*CellBytes + a[Totals]*totalsInMemory
+		bytes := a[Windows] + a[Unsaved] + a[Cells]*CellBytes + a[Totals]*totalsInMemory
+		for _, early := range a[Early:] {
+			bytes += early
+		}
+		return bytes
 	case Checkpoints:
 		return a[Checkpoints] + a[Totals]*totalsOnDisk
 	}

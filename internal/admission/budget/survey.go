@@ -2,6 +2,7 @@ package budget
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -100,11 +101,10 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 	}
 	ever, memory, windows, unsaved := &s.samples[everSeen], &s.samples[inMemory], &s.samples[inWindows], &s.samples[sinceSaved]
 	var pings int64
-	var waits event.Millis
+	var counted Amounts
 	for i := range events {
 		e := &events[i]
-		wait := max(min(e.Time-now, s.maxAhead)-near, 0)
-		waits += wait
+		s.chargeWait(&counted, e.Time-now-near)
 		signal := e.Kind.Signal()
 		cell := mix(uint64(event.KeyOf(e.Cell, signal)) ^ s.salt)
 		if memory.takes(cell) || ever.takes(cell) {
@@ -114,7 +114,8 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			note(tally, tallyItem)
 		}
 		if s.pingLife > 0 && (e.Kind == event.DriverAvailable || e.Kind == event.DriverBusy) {
-			pings, waits = pings+1, waits+wait
+			pings++
+			s.chargeWait(&counted, e.Time-now-near)
 			if driver := mix(mix(^cell) ^ e.Actor); unsaved.takes(driver) {
 				note(driver, driverItem)
 			}
@@ -141,10 +142,17 @@ func (s *Survey) Take(events []event.Event, now event.Millis, found *Findings) A
 			note(run, runItem+wide)
 		}
 	}
-	// Every charge for an early event lasts for maxAhead, so one that waits less pays a part.
-	counted := Amounts{Unsaved: (int64(len(events)) + 2*pings) * unsavedBytes, Checkpoints: pings * savedPingBytes, Early: int64(earlyBytes * waits / s.maxAhead)}
+	counted[Unsaved], counted[Checkpoints] = (int64(len(events))+2*pings)*unsavedBytes, pings*savedPingBytes
 	found.Counted.Add(counted)
 	return s.settle(counted)
+}
+
+// chargeWait charges an early event in full, to the briefest account that outlasts its wait.
+func (s *Survey) chargeWait(to *Amounts, wait event.Millis) {
+	if wait > 0 {
+		halvings := bits.Len64(uint64(s.maxAhead / wait / 2))
+		to[int(Early)+min(halvings, EarlyAccounts-1)] += earlyBytes
+	}
 }
 
 func (s *Survey) keeps(signal event.Signal, what event.Keep) bool {

@@ -67,8 +67,11 @@ func (h *Holdings) snapshot() (periods []*shardpb.Holdings) {
 func (l *Ledger) ForgetCharges() {
 	for store, through := range [budget.Accounts]event.Millis{budget.Identities: l.Horizon(l.cluster), budget.Cells: l.closed - budget.CellLife,
 		budget.Digests: l.Horizon(l.cluster), budget.Windows: l.closed - budget.EventLife, budget.Disk: l.history.Extent().Trimmed,
-		budget.Early: l.closed - Millis(l.cluster.MaxAhead), budget.Unsaved: l.closed - budget.UnsavedLife} {
+		budget.Unsaved: l.closed - budget.UnsavedLife} {
 		l.holdings[store].Forget(through)
+	}
+	for halvings := range budget.EarlyAccounts {
+		l.holdings[int(budget.Early)+halvings].Forget(l.closed - Millis(l.cluster.MaxAhead>>halvings))
 	}
 	if l.cluster.Heard() { // or the history may be longer than the node knows
 		l.holdings[budget.Checkpoints].Forget(l.closed - Millis(l.cluster.Current().History+savedLife))

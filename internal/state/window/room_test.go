@@ -49,6 +49,7 @@ func TestRepeatsAreChargedForWhatTheyTake(t *testing.T) {
 		"back and forth":     {event.RideRequest, []event.Second{-100, -200}},
 		"among many minutes": {event.DriverAvailable, []event.Second{-100, -800, -159, -300, -41, -500, -230}},
 		"pings":              {event.DriverBusy, []event.Second{0, -1}},
+		"a little ahead":     {event.RideRequest, []event.Second{45}},
 		"far ahead":          {event.RideRequest, []event.Second{500}},
 		"pings far ahead":    {event.DriverBusy, []event.Second{500}},
 	} {
