@@ -79,6 +79,8 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			must(t, daemon(t, old, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", c.dir, "--mapping", mapping).Wait())
 			run(t, "send", fileWith(t, "rides.ndjson", lines(r, 0, 9)), "--dir", c.dir, "--mapping", mapping)
 			r.counted(9)
+			got := c.totalsSoFar(r.cell).FareCents
+			must(t, unless(got == 5, "only version 4's five requests have a fare of a cent, and they add up to %d", got))
 		},
 		"files are repeated half way through the upgrade": func(t *testing.T) {
 			c := startUpgradable(t, old)

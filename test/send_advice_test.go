@@ -202,6 +202,8 @@ func TestSendStoresNoLineThatIsStillBeingWritten(t *testing.T) {
 	must(t, err)
 	fmt.Fprintf(file, "time_ms,cell,kind,actor\n%d,%s,RIDE_REQUEST,7", time.Now().UnixMilli(), cells[0])
 	fails(t, "another program is writing the file", "send", file.Name(), "--dir", c.dir)
+	redirected, err := exec.Command("sh", "-c", `"$0" send - --dir "$1" < "$2"`, binary, c.dir, file.Name()).CombinedOutput()
+	must(t, unless(err != nil && strings.Contains(string(redirected), "another program is writing the file"), "as standard input: %v, %s", err, redirected))
 	fmt.Fprintln(file, 5)
 	c.run("send", file.Name())
 	must(t, file.Close())

@@ -63,7 +63,8 @@ func newSendCommand() *cobra.Command {
 		}
 		defer closer.Close()
 		if opened, isFile := closer.(*os.File); isFile {
-			load.BeingWritten = trace.BeingWritten(opened, file.Size())
+			_, start, size := file.Outer()
+			load.BeingWritten = trace.BeingWritten(opened, start+size)
 		}
 		c, err := connection.dial(cmd.Context(), *region)
 		if err != nil {
@@ -164,11 +165,14 @@ func openSeekable(path string, stdin io.Reader) (*io.SectionReader, io.Closer, e
 		if err != nil {
 			return nil, nil, err
 		}
+		pipe = file
+	}
+	if file, isFile := pipe.(*os.File); isFile {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return io.NewSectionReader(file, 0, info.Size()), file, nil
+			start, err := file.Seek(0, io.SeekCurrent) // a shell may have read some of it
+			return io.NewSectionReader(file, start, max(info.Size()-start, 0)), file, err
 		}
 		defer file.Close()
-		pipe = file
 	}
 	aside := new(trace.Spool)
 	size, err := io.Copy(aside, pipe)
