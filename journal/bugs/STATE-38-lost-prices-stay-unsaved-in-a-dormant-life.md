@@ -23,6 +23,9 @@ If one replica alone kept it, a move of that replica before the rebuild drops it
 `TestPricesThatNoDiskKeptAreInADeclaredGap` shows that no replica's watermark passes such a price before its gap is declared. But only scans gave the gap: a cell's list lacked the price, and `at_ms` gave the one before, both as final. They now name it too.
 To call them `partial` would have had clients wait for what never comes.
 
-**Open** are those two cases. `TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the first, where no disk or process that is left has the price.
+**A move now waits** while only outgoing replicas report that they have strayed (`planner/ranges.go`), since a rebuild recalls prices from listed replicas alone. So the removal of such a node waits until the range is cleared or rebuilt.
+`TestAMoveKeepsTheLastReplicaThatHasReadLostEntries` shows it in the planner alone. A replica that is down, or has yet to learn of the override, reports nothing and is still dropped. So is one whose counts were cleared, or beside another that strayed less far.
+
+**Open** are those, and the restart. That needs each step on a range's disk before it is given out, which was not built. `TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the restart, where no disk or process that is left has the price.
 
 **Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.

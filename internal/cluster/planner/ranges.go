@@ -65,9 +65,16 @@ func (r *round) finishMove(i int) {
 		g.Replicas, g.Asked = slices.Concat(g.Goal[:replicas], outgoing), r.next.Version
 		return
 	}
-	if !slices.ContainsFunc(outgoing, func(name string) bool { return r.copyOn(name, i).GetPublisherTerm() != 0 }) {
+	if !slices.ContainsFunc(outgoing, func(name string) bool { return r.copyOn(name, i).GetPublisherTerm() != 0 }) && !r.dropsLostPrices(i, outgoing) {
 		*g = plan.Range{Replicas: g.Goal[:replicas:replicas], Keepers: g.Goal[replicas:]}
 	}
+}
+
+// dropsLostPrices reports whether only outgoing replicas have read entries that a log has lost.
+// They may have the last copy of some prices, and a rebuild recalls those from the listed replicas alone.
+func (r *round) dropsLostPrices(i int, outgoing []string) bool {
+	strayed := func(name string) bool { return r.copyOn(name, i).GetStrayedMs() != 0 }
+	return slices.ContainsFunc(outgoing, strayed) && !slices.ContainsFunc(r.next.Ranges[i].Goal[:replicas], strayed)
 }
 
 // unready returns the nodes of a range's goal that could not yet take their places.

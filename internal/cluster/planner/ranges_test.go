@@ -1,0 +1,29 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+)
+
+func TestAMoveKeepsTheLastReplicaThatHasReadLostEntries(t *testing.T) {
+	for _, c := range []struct {
+		strayed map[string]int64
+		kept    bool
+	}{{nil, false}, {map[string]int64{"d": 5}, true}, {map[string]int64{"b": 5, "d": 5}, false}} {
+		pl := New(Config{Shards: 1, Ranges: 1}, 0)
+		for _, name := range []string{"a", "b", "c", "d"} {
+			held := &apiv1.RangeCopy{State: serving, CheckpointMs: 1, StrayedMs: c.strayed[name]}
+			pl.Observe(Report{Member: plan.Member{Name: name}, Version: 1, Cores: 2, Ranges: []*apiv1.RangeCopy{held}}, 0)
+		}
+		p, _ := pl.Next(nil, 0)
+		p.Ranges[0] = plan.Range{Replicas: []string{"a", "b", "d"}, Keepers: []string{"c"}, Goal: []string{"a", "b", "c"}}
+		r := pl.newRound(p, 0)
+		r.finishMove(0)
+		if got := r.next.Ranges[0].Replicas; slices.Contains(got, "d") != c.kept {
+			t.Errorf("with %v strayed, the replicas are %v", c.strayed, got)
+		}
+	}
+}
