@@ -341,3 +341,12 @@ Read in a review by a model that wrote none of them, at 1c98c221. They were read
 The first two run only on request, as their scripts did, so CI doesn't run them.
 
 The count has since been added. Another review found `TestEventsThatOutliveTheirDeclarationKeepItsNumber` stricter, as it wants the true name in place of `lost_1`, and the gateway's expected JSON the same but for the field `growing`.
+
+## A second reading of two tests of prices
+
+By a reader who wrote neither.
+
+| test | verdict |
+|---|---|
+| `TestAReaderGetsThePricesThatReturnBehindItsCursor` | Stricter on what a reader gets: all 21 publications, once each, by three routes and in three sizes of page, where any one record used to do. It drops the old case, in which a later step has the lost one's range term, and the fix doesn't cover that. `termFloor` and `passOverTerms` move the range terms on after an override and after an outage. That they can never meet a lost term was not proved |
+| `TestAFullArchiveRefusesOnlyLargePoliciesAndForgetsNothingNamed` | Stricter than at 263c8dce, where it required the eviction that was REC-11. But it looked only for forgotten policies, and that bug forgot a cap. It now looks for both, and passes. No test bounds the archive's memory, as nothing does |

@@ -10,3 +10,5 @@ A stopped range prices again once its nodes run this release. But a replica whos
 **Cost.** One more parse of each step, at its holder.
 
 **Tests.** `TestTheLongestTargetsReceiptSurvivesTheLogAndCheckpoints` in internal/pricing/publisher.
+
+**What is left has a script** in test/openbugs/upgrades. In two runs of five the east listed two publications, and the west one. Its control held, in one run.

@@ -32,3 +32,7 @@ When you fix a bug:
 3. Rewrite its file here, and note the fix in the changelog.
 
 `TestOpenBugsAreListed` in internal/harness/known checks that the marks, that page and these files agree.
+
+## Those with no test
+
+[REC-21](REC-21-an-added-log-is-founded-twice.md) and one seed of [REC-22](REC-22-nine-more-seeds-fail.md) are not known to be fixed, and no script has repeated them.

@@ -159,7 +159,7 @@ func TestAFullArchiveRefusesOnlyLargePoliciesAndForgetsNothingNamed(t *testing.T
 		t.Errorf("lifting a cap got %s", reply.Message)
 	}
 	k.sweepLevel(&pb.Names{Policies: []uint64{1}}, named)
-	if missing := k.Missing(nil).GetPolicies(); len(missing) > 0 {
+	if missing := k.Missing(k.register); missing != nil {
 		t.Errorf("prices name %v, which were forgotten", missing)
 	}
 	for range 2 {
