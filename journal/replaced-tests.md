@@ -350,3 +350,16 @@ By a reader who wrote neither.
 |---|---|
 | `TestAReaderGetsThePricesThatReturnBehindItsCursor` | Stricter on what a reader gets: all 21 publications, once each, by three routes and in three sizes of page, where any one record used to do. It drops the old case, in which a later step has the lost one's range term, and the fix doesn't cover that. `termFloor` and `passOverTerms` move the range terms on after an override and after an outage. That they can never meet a lost term was not proved |
 | `TestAFullArchiveRefusesOnlyLargePoliciesAndForgetsNothingNamed` | Stricter than at 263c8dce, where it required the eviction that was REC-11. But it looked only for forgotten policies, and that bug forgot a cap. It now looks for both, and passes. No test bounds the archive's memory, as nothing does |
+
+## The connectors' later tests
+
+Read in a review by a model that wrote none of these changes. The tests were read, not run.
+
+- **USER-117's script, now `TestATokenThatAdmitsAFilesIdentityCanSendIt`: stricter.** The script also passed on a refusal that named `--source`. The test wants success under both tokens, and a count of 1.
+- **`TestAFileThatGainsAnEventInACutCountsOnce`, `TestASinkWithNoBookmarkRepeatsNothingOnAnExpiredTopic`: stricter.** They keep their triggers and checks, and are no longer expected to fail.
+- **`TestTheSinkGoesByItsTopic`: as strict.** It no longer waits for the bookmark before the stop, which can only make it harder. It never stops a sink that is catching up (CONN-607).
+- **`TestWhatVersion4BeganIsFinishedUnderItsReading`: weaker in one check.** "A file by its fields" gained a `--source`. The old case is now "a file that has grown, and has no source", which still counts the records, but no longer adds up the fares. Such a file is a new one, so the sum should be 5, where it was 9. That check has since been put back.
+- **`TestAnUnsignedAnswerCountsOnlyIfTheRoutesThereAreOurs`, `TestTheSinkEndsASurgeWhoseEndHasExpired`** and the other tests of connectors and clients only gain cases, or follow a changed signature.
+- The quick writer's `fill` leaves out the new field `zones`, which protojson writes. `TestAnswersAreExactlyAsDocumented` gains `growing`. Both are as strict.
+
+The tests of orders and epochs that the same commits changed are not judged here.
