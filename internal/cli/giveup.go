@@ -20,16 +20,15 @@ Until then, whatever %[1]s has taken since is only in its own checkpoints.
 Never give up both regions: neither could then get the other's events.
 `
 
-// riskOfGivingUp asks the region itself, and refuses if that has given up its twin.
-func riskOfGivingUp(ctx context.Context, cluster operator.Cluster, dead event.Region) (string, error) {
-	risk := fmt.Sprintf(giveUpRisk, dead.Twin(), dead)
+// checkDead fails if a region answers.
+func checkDead(ctx context.Context, cluster operator.Cluster, dead event.Region) error {
 	if status, err := cluster[dead].Status(ctx); err == nil {
 		if slices.ContainsFunc(status.Shards, (*apiv1.ShardStatus).GetTwinGivenUp) {
-			return "", fmt.Errorf("%s is running, and has given up %s; giving up both would lose events. Mend the link, and run 'twinsurge region rebuild %[2]s'", dead, dead.Twin())
+			return fmt.Errorf("%s is running, and has given up %s; giving up both would lose events. Mend the link, and run 'twinsurge region rebuild %[2]s'", dead, dead.Twin())
 		}
-		risk += fmt.Sprintf(notDead, dead, status.Node)
+		return fmt.Errorf("%s is not dead: its node %s answered just now. Mend the link, or stop its nodes first", dead, status.Node)
 	}
-	return risk, nil
+	return nil
 }
 
 func newGiveUpCommand() *cobra.Command {
@@ -58,11 +57,10 @@ func newGiveUpCommand() *cobra.Command {
 		if !slices.ContainsFunc(seen.Shards, (*apiv1.ShardStatus).GetKeepsTwinZones) {
 			return fmt.Errorf("%s has not been taken over; if it is dead, run 'twinsurge region takeover --by %s' first", dead, survivor)
 		}
-		risk, err := riskOfGivingUp(ctx, cluster, dead)
-		if err != nil {
+		if err := checkDead(ctx, cluster, dead); err != nil {
 			return err
 		}
-		if err := consent(ctx, risk); err != nil {
+		if err := consent(ctx, fmt.Sprintf(giveUpRisk, survivor, dead)); err != nil {
 			return err
 		}
 		request := &apiv1.TakeOverRequest{GiveUp: true, WitnessStopped: *witnessStopped, Guard: seen.Guard}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -16,18 +15,18 @@ import (
 )
 
 func TestGiveUpAsksTheRegionThatItGivesUp(t *testing.T) {
-	for gaveUp, want := range map[bool]string{false: "west is NOT dead", true: "region rebuild east"} {
+	for gaveUp, want := range map[bool]string{false: "west is not dead", true: "region rebuild east"} {
 		west := httptest.NewServer(connect.NewUnaryHandlerSimple(apiv1connect.AdminGetStatusProcedure,
 			func(context.Context, *apiv1.GetStatusRequest) (*apiv1.Status, error) {
 				return &apiv1.Status{Shards: []*apiv1.ShardStatus{{}, {TwinGivenUp: gaveUp}}}, nil
 			}))
 		cluster := operator.Cluster{event.West: {URLs: []string{west.URL}}}
-		if risk, err := riskOfGivingUp(t.Context(), cluster, event.West); (err != nil) != gaveUp || !strings.Contains(fmt.Sprint(risk, err), want) {
-			t.Errorf("got %q, %v; want %q", risk, err, want)
+		if err := checkDead(t.Context(), cluster, event.West); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
 		}
 		west.Close()
-		if risk, err := riskOfGivingUp(t.Context(), cluster, event.West); err != nil || strings.Contains(risk, "NOT dead") {
-			t.Errorf("of a dead region: %q, %v", risk, err)
+		if err := checkDead(t.Context(), cluster, event.West); err != nil {
+			t.Errorf("of a dead region: %v", err)
 		}
 	}
 }

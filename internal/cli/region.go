@@ -39,8 +39,6 @@ func witnessStoppedFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("witness-stopped", false, "also state that the cluster's witness is stopped or dead, so that the region prices without it")
 }
 
-const notDead = "\nWARNING: %s is NOT dead. Its node %s answered just now.\n"
-
 func newTakeoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "takeover --by REGION",
@@ -62,7 +60,7 @@ When the twin is back, 'twinsurge zone move' gives it its zones again.`,
 		seen, _ := taker.Status(ctx) // or else the first try reads it
 		risk := fmt.Sprintf(takeoverRisk, survivor, dead)
 		if status, err := cluster[dead].Status(ctx); err == nil {
-			risk += fmt.Sprintf(notDead, dead, status.Node)
+			risk += fmt.Sprintf("\nWARNING: %s is NOT dead. Its node %s answered just now.\n", dead, status.Node)
 		}
 		if err := consent(ctx, risk); err != nil {
 			return err

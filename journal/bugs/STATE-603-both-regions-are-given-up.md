@@ -6,9 +6,9 @@
 
 **Cause.** It read only the survivor's status.
 
-**Fix.** It asks the other region too. It warns if that answers, and refuses if that has given up the survivor.
-Two commands that each reach one side, or run at once, can still give up both, which the command's own text forbids.
+**Fix.** It asks the other region too, and refuses if that answers.
+Two commands that each reach only one side can still give up both, which the command's own text forbids.
 
-**Cost.** It waits for a silent region, as `takeover` does.
+**Cost.** It waits for a silent region, as `takeover` does. A node that is left running there must be stopped first.
 
 **Test.** `TestGiveUpAsksTheRegionThatItGivesUp`.
