@@ -103,12 +103,26 @@ func TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp(t *testing.T) {
 	r := newRig(t, time.Minute)
 	ctx, giveUp := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
-	for range 3 * maxConnections {
+	var begun int64
+	begin := func() {
+		begun++
 		callers.Go(func() {
 			if err := r.call(ctx, Send, "x"); err != context.Canceled {
 				t.Errorf("got %v", err)
 			}
 		})
+	}
+	defer callers.Wait()
+	defer giveUp()
+	// Callers poll, and hundreds of them would starve the handshakes. So the crowd competes only for the last few connections.
+	await(t, "nearly every connection is in use", func() bool {
+		if r.held.Load() == begun {
+			begin()
+		}
+		return begun == maxConnections-4
+	})
+	for begun < 3*maxConnections {
+		begin()
 	}
 	await(t, "every connection is in use", func() bool { return r.held.Load() >= maxConnections })
 	time.Sleep(5 * dialGap)
