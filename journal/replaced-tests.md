@@ -363,3 +363,9 @@ Read in a review by a model that wrote none of these changes. The tests were rea
 - The quick writer's `fill` leaves out the new field `zones`, which protojson writes. `TestAnswersAreExactlyAsDocumented` gains `growing`. Both are as strict.
 
 The tests of orders and epochs that the same commits changed are not judged here.
+
+## Two tests that depended on luck
+
+`TestAnAddedLogTakesNothingUntilItIsCounted` (CI-401), checked by a reader who didn't write it, is stricter. It keeps its seeds, times and checks, and also wants every node to refuse an event. It catches its plant in 30 of 30 seeds, where it did in 12 of 20, and still catches "the ranges aren't told of an added log".
+
+`TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp` (CI-402) keeps its 768 callers and every check. The first 252 now start one at a time, within a wait of their own. Only its author has checked it so far.
