@@ -1983,6 +1983,24 @@ components:
                     allOf:
                         - $ref: '#/components/schemas/ByBatch'
                     description: Given only if there are duplicates, and the request has several batches.
+        SetAsideLog:
+            type: object
+            properties:
+                node:
+                    type: string
+                files:
+                    type: string
+                    description: A pattern of paths on that node. Empty while the files are being set aside.
+                sending:
+                    type: boolean
+                    description: Their events are still being handed to the running logs.
+                events_left_out:
+                    type: string
+                    description: At most so many of their events don't count, as the running logs could not take them.
+                damaged:
+                    type: boolean
+                    description: Some of the files can't be read.
+            description: The files of a log that a replica has given up.
         SetCapRequest:
             type: object
             properties:
@@ -2119,6 +2137,11 @@ components:
                     items:
                         type: string
                     description: Nodes that found the log damaged on their disks, and have yet to mend it.
+                set_aside:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/SetAsideLog'
+                    description: Logs that replicas have set aside, and that may have the only copy of some events.
                 scrub_age_ms:
                     type: string
                     description: How long ago the replica began its last whole reading of its files.

@@ -959,6 +959,8 @@ type ShardStatus struct {
 	AheadAlone string `protobuf:"bytes,218,opt,name=ahead_alone,json=aheadAlone,proto3" json:"ahead_alone,omitempty"`
 	// Nodes that found the log damaged on their disks, and have yet to mend it.
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
+	// Logs that replicas have set aside, and that may have the only copy of some events.
+	SetAside []*SetAsideLog `protobuf:"bytes,360,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// How long ago the replica began its last whole reading of its files.
 	ScrubAgeMs int64 `protobuf:"varint,340,opt,name=scrub_age_ms,json=scrubAgeMs,proto3" json:"scrub_age_ms,omitempty"`
 	// Digests of events that the replica has yet to fetch from another. In a region's status, the most that any replica lacks.
@@ -1299,6 +1301,13 @@ func (x *ShardStatus) GetAheadAlone() string {
 func (x *ShardStatus) GetDamagedOn() []string {
 	if x != nil {
 		return x.DamagedOn
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetSetAside() []*SetAsideLog {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -2817,6 +2826,87 @@ func (x *ScanRangeResponse) GetReadThroughMs() int64 {
 	return 0
 }
 
+// The files of a log that a replica has given up.
+type SetAsideLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// A pattern of paths on that node. Empty while the files are being set aside.
+	Files string `protobuf:"bytes,2,opt,name=files,proto3" json:"files,omitempty"`
+	// Their events are still being handed to the running logs.
+	Sending bool `protobuf:"varint,3,opt,name=sending,proto3" json:"sending,omitempty"`
+	// At most so many of their events don't count, as the running logs could not take them.
+	EventsLeftOut uint64 `protobuf:"varint,4,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
+	// Some of the files can't be read.
+	Damaged       bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAsideLog) Reset() {
+	*x = SetAsideLog{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAsideLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAsideLog) ProtoMessage() {}
+
+func (x *SetAsideLog) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAsideLog.ProtoReflect.Descriptor instead.
+func (*SetAsideLog) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SetAsideLog) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *SetAsideLog) GetFiles() string {
+	if x != nil {
+		return x.Files
+	}
+	return ""
+}
+
+func (x *SetAsideLog) GetSending() bool {
+	if x != nil {
+		return x.Sending
+	}
+	return false
+}
+
+func (x *SetAsideLog) GetEventsLeftOut() uint64 {
+	if x != nil {
+		return x.EventsLeftOut
+	}
+	return 0
+}
+
+func (x *SetAsideLog) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 type ScanRangeResponse_Row struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With its product, as in a packed block. In a signal's row, the signal's number is added to the top byte.
@@ -2830,7 +2920,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2932,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3062,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xb9\x15\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf2\x15\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -3012,7 +3102,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\vahead_alone\x18\xda\x01 \x01(\tR\n" +
 	"aheadAlone\x12\x1d\n" +
 	"\n" +
-	"damaged_on\x18( \x03(\tR\tdamagedOn\x12!\n" +
+	"damaged_on\x18( \x03(\tR\tdamagedOn\x127\n" +
+	"\tset_aside\x18\xe8\x02 \x03(\v2\x19.twinsurge.v1.SetAsideLogR\bsetAside\x12!\n" +
 	"\fscrub_age_ms\x18\xd4\x02 \x01(\x03R\n" +
 	"scrubAgeMs\x121\n" +
 	"\x14lacking_digest_bytes\x18\xd5\x02 \x01(\x04R\x12lackingDigestBytes\x12,\n" +
@@ -3158,7 +3249,13 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
 	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x127\n" +
 	"\x06signal\x18\x03 \x01(\v2\x1a.twinsurge.v1.SignalTotalsH\x00R\x06signal\x88\x01\x01B\t\n" +
-	"\a_signal2\xc1\t\n" +
+	"\a_signal\"\x93\x01\n" +
+	"\vSetAsideLog\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\tR\x05files\x12\x18\n" +
+	"\asending\x18\x03 \x01(\bR\asending\x12&\n" +
+	"\x0fevents_left_out\x18\x04 \x01(\x04R\reventsLeftOut\x12\x18\n" +
+	"\adamaged\x18\x05 \x01(\bR\adamaged2\xc1\t\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
@@ -3187,7 +3284,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*InitClusterRequest)(nil),      // 0: twinsurge.v1.InitClusterRequest
 	(*InitClusterResponse)(nil),     // 1: twinsurge.v1.InitClusterResponse
@@ -3218,57 +3315,59 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*AbandonReplicasResponse)(nil), // 26: twinsurge.v1.AbandonReplicasResponse
 	(*ScanRangeRequest)(nil),        // 27: twinsurge.v1.ScanRangeRequest
 	(*ScanRangeResponse)(nil),       // 28: twinsurge.v1.ScanRangeResponse
-	nil,                             // 29: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 30: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 31: twinsurge.v1.Watermarks
-	(*Gap)(nil),                     // 32: twinsurge.v1.Gap
-	(*Shards)(nil),                  // 33: twinsurge.v1.Shards
-	(*SignalTotals)(nil),            // 34: twinsurge.v1.SignalTotals
+	(*SetAsideLog)(nil),             // 29: twinsurge.v1.SetAsideLog
+	nil,                             // 30: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 31: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 32: twinsurge.v1.Watermarks
+	(*Gap)(nil),                     // 33: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 34: twinsurge.v1.Shards
+	(*SignalTotals)(nil),            // 35: twinsurge.v1.SignalTotals
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	7,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
 	9,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
 	11, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	31, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	29, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	32, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	32, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	30, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	33, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
 	8,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	10, // 8: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	32, // 9: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
-	12, // 10: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	31, // 11: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	30, // 12: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	31, // 13: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	33, // 14: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	34, // 15: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
-	4,  // 16: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	0,  // 17: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	2,  // 18: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
-	13, // 19: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	15, // 20: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	17, // 21: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	19, // 22: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	21, // 23: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	23, // 24: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	25, // 25: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	27, // 26: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	5,  // 27: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 28: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	3,  // 29: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
-	14, // 30: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	16, // 31: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	18, // 32: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	20, // 33: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	22, // 34: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	24, // 35: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	26, // 36: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	28, // 37: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	27, // [27:38] is the sub-list for method output_type
-	16, // [16:27] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	29, // 8: twinsurge.v1.ShardStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
+	10, // 9: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	33, // 10: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	12, // 11: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	32, // 12: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	31, // 13: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	32, // 14: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	34, // 15: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	35, // 16: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
+	4,  // 17: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 18: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	2,  // 19: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	13, // 20: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	15, // 21: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	17, // 22: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	19, // 23: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	21, // 24: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	23, // 25: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	25, // 26: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	27, // 27: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 28: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 29: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 30: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	14, // 31: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	16, // 32: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	18, // 33: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	20, // 34: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	22, // 35: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	24, // 36: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	26, // 37: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	28, // 38: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -3278,14 +3377,14 @@ func file_twinsurge_v1_admin_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_init()
 	file_twinsurge_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_twinsurge_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -147,6 +147,7 @@ func (a *assessment) listShards() {
 			best.EarlierHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.EarlierHistoryOn, s.EarlierHistoryOn))))
 			best.LaterHistoryOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.LaterHistoryOn, s.LaterHistoryOn))))
 			best.DamagedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.DamagedOn, s.DamagedOn))))
+			best.SetAside = withSetAside(best.SetAside, s.SetAside)
 			best.LackingDigestBytes = max(best.LackingDigestBytes, s.LackingDigestBytes)
 			if !led(best) {
 				best.WaitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(best.WaitingFor, s.WaitingFor))))

@@ -135,6 +135,7 @@ func HoldsNothing(replica *apiv1.ShardStatus) bool {
 }
 
 func (a *assessment) checkLogs() {
+	defer a.checkSetAside()
 	if damaged, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && len(s.DamagedOn) > 0 }); damaged != nil {
 		a.add(unavailable, fmt.Sprintf("%s: the log is damaged on %s, and waits for a replica that has the lost entries", named, list(damaged[0].DamagedOn)),
 			"start any node that is down, or restore a sound copy of a disk; meanwhile the damaged files are kept, as *.damaged")

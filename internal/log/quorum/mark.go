@@ -24,6 +24,8 @@ const appendTimeOffset = MarkBytes - 8
 
 // Host is what a replica needs of its machine, beyond the actor's Env.
 type Host struct {
+	// Owes reports whether files that are set aside may have the only copy of anything. It may be nil.
+	Owes func() bool
 	// Mark is MarkBytes of memory that outlives a crash of the process. It must be zero again after
 	// a reboot, and never be copied or restored with the disk. Without it, no restart proves its disk.
 	Mark []byte

@@ -20,7 +20,10 @@ func (g *Group) Receive(from string, e *quorumpb.Envelope) {
 	if g.stopped() || g.checkLapse() {
 		return
 	}
-	if !g.sameLineage(from, e) || !g.sameAncestry(from, e) {
+	if !g.sameLineage(from, e) {
+		g.setAsideIfStranded(e)
+		return
+	} else if !g.sameAncestry(from, e) {
 		return
 	}
 	g.noteCaller(from)

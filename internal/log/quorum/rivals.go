@@ -17,7 +17,8 @@ import (
 // up its log only to one that is in force, as its leader or a majority says, and that an operator has
 // chosen, by an override or a rebuild. Until then the two are deaf to each other, as in a partition,
 // and status names both. A log that has acknowledged nothing gives way to any that is in force and has.
-// If both sides of an override have been elected since, a replica gives way only once the twin has all that its log acknowledged.
+// If both sides of an override have been elected since, a replica gives way only once the twin has all that its log acknowledged,
+// or once it is plain that the log has no leader to send that. It always keeps its files, and hands those over (aside.go).
 // A log that is running, and the override itself, also wait for the twin's verdict. See models/lineage.pml.
 
 // rival is the last that a replica of another lineage said.
@@ -73,10 +74,10 @@ func (g *Group) meet(from string, theirs rival) {
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
 	case g.wentOnBeside(theirs):
-		if (g.displacedBy(theirs) || g.unelected() && g.inForce(theirs)) && g.dispensable(theirs) {
+		if g.displacedBy(theirs) && g.mayLeaveFor(theirs) || g.unelected() && g.inForce(theirs) && g.dispensable(theirs) {
 			g.join(theirs)
 		}
-	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.dispensable(theirs):
+	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.mayLeaveFor(theirs):
 		g.giveWay(wal.State{Lineage: theirs.Lineage})
 	case blank && theirs.Term < state.Lineage.Term && theirs.verdict == quorumpb.Verdict_VERDICT_ADMITTED:
 		g.giveWay(wal.State{Lineage: theirs.Lineage}) // as it would below, after a restart
@@ -175,9 +176,8 @@ func (g *Group) displacedBy(theirs rival) bool {
 
 // dispensable reports whether the twin or the rival has all that this log may have acknowledged, but for what the rival's
 // override gave up. That takes in the entries that are not applied, since the disk is the last to hear of a commit.
-// A twin that has since been rebuilt from the rival's log may have lost what it confirmed.
 func (g *Group) dispensable(theirs rival) bool {
-	if theirs.said == nil || theirs.said.TwinRebuiltAt > g.machine.TwinRebuiltAt() || g.log.Damaged() {
+	if !g.filesSuffice(theirs) {
 		return false
 	}
 	var givenUp int64
@@ -230,10 +230,8 @@ func (g *Group) join(theirs rival) {
 // giveWay starts this replica again from nothing, in another history.
 func (g *Group) giveWay(state wal.State) {
 	if g.log.Last() != (wal.ID{}) {
-		keep := g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
-		if g.env.Logger().Warn("the log went on without this replica; starting it again from nothing", "files_set_aside", keep); keep {
-			g.log.SetAside()
-		}
+		g.keptThrough = wal.ID{} // an operator may have deleted those files
+		g.env.Logger().Warn("the log went on without this replica; starting it again from nothing", "files_set_aside", g.setAside())
 	}
 	clear(g.strays)
 	g.wipe(state)

@@ -64,7 +64,7 @@ func (l *leader) judgeIdleness() {
 // bringsWork reports whether a message wants an entry sooner than an idle log would make one.
 func (l *leader) bringsWork(msg any) bool {
 	switch msg := msg.(type) {
-	case *Append, *leasepb.Proposal, *leasepb.Recalled, *shardpb.Order:
+	case *Append, *leasepb.Proposal, *leasepb.Recalled, *shardpb.Order, *shardpb.Handover:
 		return true
 	case *leasepb.Renewal:
 		return !l.ledger.Ownership().OnlyExtends(msg)

@@ -31,6 +31,7 @@ func (s *Shard) Apply(c quorum.Committed) error {
 		defer s.history.NoteCurrent()
 	}
 	defer s.keepLeftOut(s.ledger.Pairing().GetLeftOut())
+	defer s.keepForTwin(s.ledger.Pairing(), c.Index)
 	defer s.noteTakeover(s.ledger.Takeover())
 	defer s.noteLife(s.ledger.Recovery())
 	if s.leader != nil {

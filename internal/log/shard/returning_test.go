@@ -10,7 +10,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -177,16 +176,11 @@ func TestEventsStrandedByANodeThatLostItsDiskAreDeclaredAndCanBeFetched(t *testi
 			t.Errorf("%v declares no gap at %d, only %v", n.addr, acked, gaps)
 		}
 	}
-	if later := ahead[0].Status().LaterHistoryOn; !slices.Equal(later, []string{"c", "d"}) {
-		t.Errorf("status finds a later history on %v", later)
+	w.Run(10 * time.Second)
+	counts := w.recount(west, 0)
+	for actor := range uint64(10) {
+		if c := counts[actor]; c.east != 1 || c.west != 0 {
+			t.Errorf("with no operator, the west counts event %d as %+v", actor, c)
+		}
 	}
-
-	w.kill(w.survivor)
-	w.kill(behind)
-	w.Run(5 * time.Second)
-	for _, n := range ahead {
-		n.Receive(n.addr, &shardpb.Order{What: &shardpb.Order_Abandon{Abandon: &shardpb.Abandonment{Names: []string{"c", "d"}}}})
-	}
-	w.Run(time.Minute)
-	w.wantSalvaged(west, 10)
 }

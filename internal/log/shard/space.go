@@ -81,7 +81,9 @@ func (s *Shard) trim() {
 		return
 	}
 	to := s.marks[0]
-	if !s.worthTrimming(to) && !s.log.Flawed() { // a trim replaces a damaged snapshot
+	awaited := s.ledger.Pairing().GetTwinForgot() == shardpb.Loss_LOSS_EVENTS && s.disk.Free > 2*s.DiskReserve // see keepForTwin
+
+	if (awaited || !s.worthTrimming(to)) && !s.log.Flawed() { // a trim replaces a damaged snapshot
 		return
 	}
 	view := s.ledger.Dedupe().View()

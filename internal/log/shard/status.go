@@ -39,6 +39,7 @@ func (s *Shard) publishStatus() {
 	status.Voters = group.Voters
 	status.Learners = group.Learners
 	status.WaitingFor = group.WaitingFor
+	status.SetAside = s.courier.Describe()
 	status.LostEntries = group.LostEntries
 	status.ScrubAgeMs = group.Unread.Milliseconds()
 	if group.Damaged {

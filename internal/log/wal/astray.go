@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,17 +13,21 @@ import (
 const astraySuffix = ".astray"
 
 // SetAside has the next Flush keep the log's files, whatever a later Restart or trim does.
-func (l *Log) SetAside() {
-	last := l.Last()
+func (l *Log) SetAside() { l.SetAsideThrough(l.Last()) }
+
+// SetAsideThrough is SetAside for the log up to an entry. The files may have later ones.
+func (l *Log) SetAsideThrough(last ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = append(l.queue, write{aside: fmt.Sprintf(".%d-%d%s", last.Term, last.Index, astraySuffix)})
+	l.queue = append(l.queue, write{aside: asideSuffix(last)})
+	l.asidesAsked.Add(1)
 }
 
 // linkAstray gives each file a second name, so that the log is whole until a Restart replaces it in one step.
 func (l *Log) linkAstray(suffix string) error {
 	l.files.Lock()
 	defer l.files.Unlock()
+	defer l.asidesDone.Add(1)
 	var paths []string
 	l.mu.Lock()
 	if l.snapshot.size > 0 {

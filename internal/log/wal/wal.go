@@ -78,6 +78,8 @@ type Log struct {
 
 	damaged atomic.Bool // files are set aside: see damage.go
 
+	asidesAsked, asidesDone atomic.Uint32 // see AsideCounts
+
 	mu         sync.Mutex
 	base       ID      // the snapshot's last entry
 	slots      []*slot // the entries after it

@@ -3150,6 +3150,288 @@ func (x *ShardCount) GetTwinSuperseded() bool {
 	return false
 }
 
+// Handover gives a leader some of what a log that was set aside has of the leader's region. Any node may send it: see package debt.
+type Handover struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Settings uint64                 `protobuf:"varint,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Of the log that was set aside, which is of the sender's region.
+	Pairing *Pairing            `protobuf:"bytes,3,opt,name=pairing,proto3" json:"pairing,omitempty"`
+	Numbers *registerpb.Numbers `protobuf:"bytes,4,opt,name=numbers,proto3" json:"numbers,omitempty"`
+	Entries []*Held             `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Set if the register changed after `confirmed`.
+	Register *registerpb.Records `protobuf:"bytes,6,opt,name=register,proto3" json:"register,omitempty"`
+	// How far the twin had taken the log.
+	Confirmed int64 `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// It carries nothing, and asks who would take the rest.
+	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Handover) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Handover) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *Handover) GetPairing() *Pairing {
+	if x != nil {
+		return x.Pairing
+	}
+	return nil
+}
+
+func (x *Handover) GetNumbers() *registerpb.Numbers {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Handover) GetEntries() []*Held {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Handover) GetRegister() *registerpb.Records {
+	if x != nil {
+		return x.Register
+	}
+	return nil
+}
+
+func (x *Handover) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *Handover) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+// The events that one region accepted, in one entry of a log that was set aside.
+type Held struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The commit time in the region that accepted them, if known, and else the entry's.
+	Closed        int64  `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	Spans         []byte `protobuf:"bytes,4,opt,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Held) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Held) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Held) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *Held) GetSpans() []byte {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// All of a Handover is committed, but for the events that are left out.
+type HandoverReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	LeftOut       uint64                 `protobuf:"varint,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverReceipt) Reset() {
+	*x = HandoverReceipt{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverReceipt) ProtoMessage() {}
+
+func (x *HandoverReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverReceipt.ProtoReflect.Descriptor instead.
+func (*HandoverReceipt) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *HandoverReceipt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HandoverReceipt) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
+// Debt is stored beside a log that was set aside, once leaders have taken what they can of it.
+type Debt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LeftOut uint64                 `protobuf:"varint,1,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The index of the last entry that was handed over.
+	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Debt) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Debt) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 type Makers_Maker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -3162,7 +3444,7 @@ type Makers_Maker struct {
 
 func (x *Makers_Maker) Reset() {
 	*x = Makers_Maker{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3456,7 @@ func (x *Makers_Maker) String() string {
 func (*Makers_Maker) ProtoMessage() {}
 
 func (x *Makers_Maker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3787,27 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06linked\x18\x04 \x01(\bR\x06linked\x12\x1d\n" +
 	"\n" +
 	"rebuilt_at\x18\x05 \x01(\x03R\trebuiltAt\x12'\n" +
-	"\x0ftwin_superseded\x18\x06 \x01(\bR\x0etwinSuperseded*R\n" +
+	"\x0ftwin_superseded\x18\x06 \x01(\bR\x0etwinSuperseded\"\xbf\x02\n" +
+	"\bHandover\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\x04R\bsettings\x122\n" +
+	"\apairing\x18\x03 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x125\n" +
+	"\anumbers\x18\x04 \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12/\n" +
+	"\aentries\x18\x05 \x03(\v2\x15.twinsurge.shard.HeldR\aentries\x127\n" +
+	"\bregister\x18\x06 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x1c\n" +
+	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\"^\n" +
+	"\x04Held\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\x03R\x06closed\x12\x14\n" +
+	"\x05spans\x18\x04 \x01(\fR\x05spans\"<\n" +
+	"\x0fHandoverReceipt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\";\n" +
+	"\x04Debt\x12\x19\n" +
+	"\bleft_out\x18\x01 \x01(\x04R\aleftOut\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
@@ -3530,7 +3832,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                       // 0: twinsurge.shard.Phase
 	(Loss)(0),                        // 1: twinsurge.shard.Loss
@@ -3561,99 +3863,107 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Outcome)(nil),                  // 26: twinsurge.shard.Outcome
 	(*CountQuery)(nil),               // 27: twinsurge.shard.CountQuery
 	(*ShardCount)(nil),               // 28: twinsurge.shard.ShardCount
-	(*Makers_Maker)(nil),             // 29: twinsurge.shard.Makers.Maker
-	(*recoverypb.State)(nil),         // 30: twinsurge.recovery.State
-	(*leasepb.Change)(nil),           // 31: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),         // 32: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),             // 33: twinsurge.lease.Step
-	(*registerpb.Records)(nil),       // 34: twinsurge.register.Records
-	(*registerpb.ArchiveChange)(nil), // 35: twinsurge.register.ArchiveChange
-	(*leasepb.Leap)(nil),             // 36: twinsurge.lease.Leap
-	(*feedpb.Floor)(nil),             // 37: twinsurge.feed.Floor
-	(*recoverypb.Greeting)(nil),      // 38: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 39: twinsurge.lease.Zones
-	(*registerpb.Numbers)(nil),       // 40: twinsurge.register.Numbers
-	(*witnesspb.Ask)(nil),            // 41: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 42: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 43: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 44: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 45: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 46: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 47: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 48: twinsurge.register.Request
-	(*guardpb.Guard)(nil),            // 49: twinsurge.guard.Guard
-	(*registerpb.Reply)(nil),         // 50: twinsurge.register.Reply
+	(*Handover)(nil),                 // 29: twinsurge.shard.Handover
+	(*Held)(nil),                     // 30: twinsurge.shard.Held
+	(*HandoverReceipt)(nil),          // 31: twinsurge.shard.HandoverReceipt
+	(*Debt)(nil),                     // 32: twinsurge.shard.Debt
+	(*Makers_Maker)(nil),             // 33: twinsurge.shard.Makers.Maker
+	(*recoverypb.State)(nil),         // 34: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 35: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 36: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 37: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 38: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 39: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 40: twinsurge.lease.Leap
+	(*feedpb.Floor)(nil),             // 41: twinsurge.feed.Floor
+	(*recoverypb.Greeting)(nil),      // 42: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 43: twinsurge.lease.Zones
+	(*registerpb.Numbers)(nil),       // 44: twinsurge.register.Numbers
+	(*witnesspb.Ask)(nil),            // 45: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 46: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 47: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 48: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 49: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 50: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 51: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 52: twinsurge.register.Request
+	(*guardpb.Guard)(nil),            // 53: twinsurge.guard.Guard
+	(*registerpb.Reply)(nil),         // 54: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	12, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	30, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
-	31, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	34, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	35, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	17, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	32, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	33, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	34, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	35, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	36, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	37, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	38, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	39, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
 	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	36, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	40, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
 	5,  // 12: twinsurge.shard.Entry.makers:type_name -> twinsurge.shard.Makers
 	6,  // 13: twinsurge.shard.Entry.level_use:type_name -> twinsurge.shard.LevelUse
-	29, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
+	33, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
 	8,  // 15: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	33, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	37, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 17: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 18: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	37, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
+	41, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
 	12, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	38, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	39, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	40, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
-	41, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	42, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	42, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	43, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	44, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	45, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	46, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	9,  // 29: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	43, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	47, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
 	14, // 31: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	16, // 32: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	17, // 33: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	34, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	44, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	40, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
-	33, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	44, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	38, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	48, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	44, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	37, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	48, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
 	14, // 39: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	45, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	49, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
 	14, // 41: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	46, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	50, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
 	15, // 43: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
 	18, // 44: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
 	19, // 45: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	41, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	42, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	45, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	46, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
 	12, // 48: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	30, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	47, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	32, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	34, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	44, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	34, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	51, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	36, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	38, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	48, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
 	10, // 54: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
 	4,  // 55: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	36, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	40, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
 	5,  // 57: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
 	6,  // 58: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
 	25, // 59: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
 	25, // 60: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
-	48, // 61: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	49, // 62: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	50, // 63: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	52, // 61: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	53, // 62: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	54, // 63: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	12, // 64: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
+	44, // 65: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
+	30, // 66: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
+	38, // 67: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -3680,7 +3990,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

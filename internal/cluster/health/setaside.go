@@ -1,0 +1,40 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+)
+
+func withSetAside(known, more []*apiv1.SetAsideLog) []*apiv1.SetAsideLog {
+	for _, log := range more {
+		if !slices.ContainsFunc(known, func(k *apiv1.SetAsideLog) bool { return k.Node == log.Node && k.Files == log.Files }) {
+			known = append(slices.Clip(known), log)
+		}
+	}
+	return known
+}
+
+// checkSetAside names the files that may have the only copy of some events.
+func (a *assessment) checkSetAside() {
+	var sending []string
+	for _, shard := range a.status.Shards {
+		for _, log := range shard.SetAside {
+			switch {
+			case log.Damaged:
+				a.add(degraded, fmt.Sprintf("%s on %s may have events that no log has, and can't all be read", log.Files, log.Node),
+					"have senders resend what lies in the gaps, then move those files elsewhere")
+			case log.Sending:
+				sending = append(sending, log.Node)
+			default:
+				a.add(degraded, fmt.Sprintf("%s on %s has up to %d acknowledged events that the log can't take back, as they are older than --max-age, or their identities or names were used again",
+					log.Files, log.Node, log.EventsLeftOut), "they lie in a gap, and count only if they were resent in time; move those files elsewhere to accept that")
+			}
+		}
+	}
+	if slices.Sort(sending); sending != nil {
+		a.add(degraded, "logs that were set aside are still being handed over by "+list(slices.Compact(sending)),
+			"this passes once both regions take events, and the link is up; until then, keep those nodes and their disks")
+	}
+}

@@ -1,0 +1,131 @@
+// Package debt hands over what the logs that a replica has set aside still hold.
+//
+// It acts as a sender that resends. Each event goes to the serving leader of the region that accepted it, which drops those
+// that it has. So it needs no election, any number of replicas may send the same events, and no region has to be rebuilt for them.
+// Events that the leader can't tell from ones that it has counted stay in the files, and status names those.
+package debt
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/settings"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// Courier hands over the logs that are set aside in one directory. It is part of that shard's actor.
+type Courier struct {
+	env     actor.Env
+	cluster *settings.Cluster
+	log     *wal.Log
+	view    *plan.View
+
+	accounts []*account
+	listed   bool
+	counted  uint32 // the log's count of asides, as of that list
+	listedAt time.Duration
+	busy     bool // with the disk
+	closed   bool
+}
+
+// NewCourier returns the Courier of a log's directory.
+func NewCourier(env actor.Env, cluster *settings.Cluster, log *wal.Log) (*Courier, error) {
+	asides, err := log.Asides()
+	return &Courier{env: env, cluster: cluster, log: log, listed: len(asides) == 0}, err
+}
+
+// Tick does whatever is due.
+func (c *Courier) Tick(view *plan.View) {
+	c.view = view
+	// An operator may have deleted the files that status names.
+	if _, done := c.log.AsideCounts(); !c.listed || done != c.counted || c.Owes() && c.env.Uptime()-c.listedAt > timing.Failover {
+		c.list(done)
+	}
+	for _, a := range c.accounts {
+		c.tend(a)
+	}
+}
+
+// onDisk runs one job at a time. A job that is passed over is due again at the next Tick.
+func (c *Courier) onDisk(work, done func()) {
+	if c.busy || c.closed {
+		return
+	}
+	c.busy = true
+	c.env.Go(work, func() {
+		c.busy = false
+		if done(); c.closed {
+			c.Close()
+		} else {
+			c.Tick(c.view)
+		}
+	})
+}
+
+func (c *Courier) list(count uint32) {
+	var found []*account
+	var err error
+	if c.listed && count == c.counted || c.listedAt == 0 || c.env.Uptime()-c.listedAt > timing.Poll {
+		c.onDisk(func() {
+			var asides []wal.Aside
+			asides, err = c.log.Asides()
+			for _, aside := range asides {
+				a, note := &account{Aside: aside}, new(shardpb.Debt)
+				if data := aside.Note(); data != nil && proto.Unmarshal(data, note) == nil && note.Through == aside.Last.Index {
+					a.settled = note
+				}
+				found = append(found, a)
+			}
+		}, func() {
+			if c.listedAt = c.env.Uptime(); err == nil {
+				c.listed, c.counted = true, count
+				c.replaceAccounts(found)
+			}
+		})
+	}
+}
+
+func (c *Courier) replaceAccounts(found []*account) {
+	for _, known := range c.accounts {
+		if i := slices.IndexFunc(found, func(a *account) bool { return a.Last == known.Last }); i >= 0 {
+			found[i] = known
+		} else {
+			known.close()
+		}
+	}
+	c.accounts = found
+}
+
+// Owes reports whether the directory may have the only copy of some events.
+func (c *Courier) Owes() bool {
+	asked, _ := c.log.AsideCounts()
+	return !c.listed || asked != c.counted || slices.ContainsFunc(c.accounts, (*account).owes)
+}
+
+// Describe lists the logs that may have such events.
+func (c *Courier) Describe() (list []*apiv1.SetAsideLog) {
+	for _, a := range c.accounts {
+		if a.owes() {
+			list = append(list, &apiv1.SetAsideLog{Node: c.env.Self().Node, Files: a.Pattern(), Sending: a.settled == nil,
+				EventsLeftOut: a.settled.GetLeftOut(), Damaged: a.damaged()})
+		}
+	}
+	if list == nil && c.Owes() {
+		list = append(list, &apiv1.SetAsideLog{Node: c.env.Self().Node, Sending: true})
+	}
+	return list
+}
+
+// Close lets go of the files.
+func (c *Courier) Close() {
+	if c.closed = true; !c.busy {
+		c.replaceAccounts(nil)
+	}
+}
