@@ -2000,6 +2000,9 @@ components:
                 damaged:
                     type: boolean
                     description: Some of the files can't be read.
+                outdated:
+                    type: boolean
+                    description: They are from before a rebuild or a restore, and so are not taken.
             description: The files of a log that a replica has given up.
         SetCapRequest:
             type: object

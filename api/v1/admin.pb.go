@@ -2837,7 +2837,9 @@ type SetAsideLog struct {
 	// At most so many of their events don't count, as the running logs could not take them.
 	EventsLeftOut uint64 `protobuf:"varint,4,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
 	// Some of the files can't be read.
-	Damaged       bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// They are from before a rebuild or a restore, and so are not taken.
+	Outdated      bool `protobuf:"varint,6,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2903,6 +2905,13 @@ func (x *SetAsideLog) GetEventsLeftOut() uint64 {
 func (x *SetAsideLog) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *SetAsideLog) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
 	}
 	return false
 }
@@ -3249,13 +3258,14 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12,\n" +
 	"\x06shards\x18\x02 \x01(\v2\x14.twinsurge.v1.ShardsR\x06shards\x127\n" +
 	"\x06signal\x18\x03 \x01(\v2\x1a.twinsurge.v1.SignalTotalsH\x00R\x06signal\x88\x01\x01B\t\n" +
-	"\a_signal\"\x93\x01\n" +
+	"\a_signal\"\xaf\x01\n" +
 	"\vSetAsideLog\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\tR\x05files\x12\x18\n" +
 	"\asending\x18\x03 \x01(\bR\asending\x12&\n" +
 	"\x0fevents_left_out\x18\x04 \x01(\x04R\reventsLeftOut\x12\x18\n" +
-	"\adamaged\x18\x05 \x01(\bR\adamaged2\xc1\t\n" +
+	"\adamaged\x18\x05 \x01(\bR\adamaged\x12\x1a\n" +
+	"\boutdated\x18\x06 \x01(\bR\boutdated2\xc1\t\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +

@@ -18,7 +18,7 @@ func withSetAside(known, more []*apiv1.SetAsideLog) []*apiv1.SetAsideLog {
 
 // checkSetAside names the files that may have the only copy of some events.
 func (a *assessment) checkSetAside() {
-	var sending []string
+	var sending, outdated []string
 	for _, shard := range a.status.Shards {
 		for _, log := range shard.SetAside {
 			switch {
@@ -27,11 +27,17 @@ func (a *assessment) checkSetAside() {
 					"have senders resend what lies in the gaps, then move those files elsewhere")
 			case log.Sending:
 				sending = append(sending, log.Node)
+			case log.Outdated && log.EventsLeftOut == 0:
+				outdated = append(outdated, log.Node)
 			default:
 				a.add(degraded, fmt.Sprintf("%s on %s has up to %d acknowledged events that the log can't take back, as they are older than --max-age, or their identities or names were used again",
 					log.Files, log.Node, log.EventsLeftOut), "they lie in a gap, and count only if they were resent in time; move those files elsewhere to accept that")
 			}
 		}
+	}
+	if slices.Sort(outdated); outdated != nil {
+		a.add(notice, "log/*/*.astray on "+list(slices.Compact(outdated))+" has logs from before a rebuild or a restore, which are not taken back",
+			"have senders resend what lies in the gaps, then move those files elsewhere")
 	}
 	if slices.Sort(sending); sending != nil {
 		a.add(degraded, "logs that were set aside are still being handed over by "+list(slices.Compact(sending)),

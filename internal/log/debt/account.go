@@ -23,9 +23,10 @@ type account struct {
 }
 
 type delivery struct {
-	done    bool
-	through uint64 // the index up to which there are receipts
-	leftOut uint64
+	done     bool
+	through  uint64 // the index up to which there are receipts
+	leftOut  uint64
+	outdated bool
 
 	offer        *shardpb.Handover // awaits its receipt
 	offerThrough uint64
@@ -77,7 +78,8 @@ func (c *Courier) failed(a *account, err error) bool {
 }
 
 func (c *Courier) settle(a *account) {
-	outcome := &shardpb.Debt{LeftOut: a.to[event.East].leftOut + a.to[event.West].leftOut, Through: a.files.end}
+	outcome := &shardpb.Debt{LeftOut: a.to[event.East].leftOut + a.to[event.West].leftOut, Through: a.files.end,
+		Outdated: a.to[event.East].outdated || a.to[event.West].outdated}
 	note, _ := proto.Marshal(outcome)
 	var err error
 	c.onDisk(func() { err = a.SetNote(note) }, func() {
@@ -134,7 +136,7 @@ func (c *Courier) Hear(from actor.Addr, r *shardpb.HandoverReceipt) {
 			case r.Id == d.probe:
 				d.probe, d.taker, d.due = 0, from.Node, 0
 			case r.Id == d.offer.Id:
-				*d = delivery{through: d.offerThrough, leftOut: d.leftOut + r.LeftOut, taker: from.Node}
+				*d = delivery{through: d.offerThrough, leftOut: d.leftOut + r.LeftOut, taker: from.Node, done: r.Outdated, outdated: r.Outdated}
 			}
 		}
 		c.tend(a)

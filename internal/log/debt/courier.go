@@ -45,7 +45,7 @@ func NewCourier(env actor.Env, cluster *settings.Cluster, log *wal.Log) (*Courie
 func (c *Courier) Tick(view *plan.View) {
 	c.view = view
 	// An operator may have deleted the files that status names.
-	if _, done := c.log.AsideCounts(); !c.listed || done != c.counted || c.Owes() && c.env.Uptime()-c.listedAt > timing.Failover {
+	if _, done := c.log.AsideCounts(); !c.listed || done != c.counted || c.Untaken() && c.env.Uptime()-c.listedAt > timing.Failover {
 		c.list(done)
 	}
 	for _, a := range c.accounts {
@@ -109,12 +109,17 @@ func (c *Courier) Owes() bool {
 	return !c.listed || asked != c.counted || slices.ContainsFunc(c.accounts, (*account).owes)
 }
 
+// Untaken is Owes, and is also true of logs that no leader will take.
+func (c *Courier) Untaken() bool {
+	return c.Owes() || slices.ContainsFunc(c.accounts, func(a *account) bool { return a.settled.GetOutdated() })
+}
+
 // Describe lists the logs that may have such events.
 func (c *Courier) Describe() (list []*apiv1.SetAsideLog) {
 	for _, a := range c.accounts {
-		if a.owes() {
+		if a.owes() || a.settled.GetOutdated() {
 			list = append(list, &apiv1.SetAsideLog{Node: c.env.Self().Node, Files: a.Pattern(), Sending: a.settled == nil,
-				EventsLeftOut: a.settled.GetLeftOut(), Damaged: a.damaged()})
+				EventsLeftOut: a.settled.GetLeftOut(), Damaged: a.damaged(), Outdated: a.settled.GetOutdated()})
 		}
 	}
 	if list == nil && c.Owes() {

@@ -18,7 +18,9 @@ import (
 type Resend struct {
 	Spans   []event.Span // to be accepted like a sender's
 	LeftOut uint64       // events that the log may lack, and can't take
-	Related bool         // the sender's log is of this cluster
+	// Outdated says that a rebuild or a restore has come since. To take anything could undo that, or count events twice.
+	Outdated bool
+	Amends   bool // its caps and policies are to be merged
 }
 
 // TakeHandover sorts the events that a log of some region held for this one, and declares a gap for those that are left out.
@@ -34,7 +36,11 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 		own, twin = twin, own
 	}
 	sameLog, sameTwin := h.Pairing.GetIncarnation() == own, h.Pairing.GetTwinIncarnation() == twin
-	r.Related = h.Settings == s.settings && (sameLog || sameTwin || h.Pairing != nil && knownRebuild(s.Tip.Pairing()) > knownRebuild(h.Pairing))
+	keptForTwin := h.Pairing.GetTwinForgot() == shardpb.Loss_LOSS_EVENTS
+	if h.Settings != s.settings || !sameTwin || !sameLog && !keptForTwin {
+		return Resend{Outdated: true}, true
+	}
+	r.Amends = h.Register != nil && sameLog && event.Millis(h.Confirmed) > ours.oldest
 	latest := s.Tip.Closed() + ledger.Millis(s.Cluster.MaxAhead) + ledger.AgeSlack
 	var first int64 // commit time with events left out
 	for _, e := range h.Entries {
@@ -44,7 +50,7 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 			events, err := event.DecodeBlock(nil, span.Block)
 			switch {
 			case err != nil || ledger.IsReservation(span):
-			case !r.Related || span.Latest > latest:
+			case span.Latest > latest:
 				ours.leftOut += uint64(len(events))
 			default:
 				r.Spans = append(r.Spans, ours.resendable(span, events)...)

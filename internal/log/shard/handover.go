@@ -24,7 +24,7 @@ func (l *leader) takeHandover(from actor.Addr, h *shardpb.Handover) {
 		l.send(l.recovery.AskNames()...)
 		return
 	}
-	if h.Register != nil && resend.Related {
+	if receipt.Outdated = resend.Outdated; resend.Amends {
 		l.registrar.MergeTail(&shardpb.Shipment{Register: catalog.Superseded(l.tip.Register(), h.Register, from.Region, event.Millis(h.Confirmed))}, false)
 		l.shipper.ResendRegister()
 	}

@@ -385,10 +385,6 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 	if w.Run(10 * time.Second); !c.holds(span("s", 0, 10)) {
 		t.Fatal("the replica has given up its log, with no word from an operator")
 	}
-	w.wantSalvaged(east, 10)
-	if got := w.recount(west, w.leader(west).history.Extent().Trimmed); len(got) != 10 {
-		t.Errorf("the west counts %v", got)
-	}
 	w.wantLaterHistory(a, "c")
 }
 

@@ -3327,9 +3327,11 @@ func (x *Held) GetSpans() []byte {
 
 // All of a Handover is committed, but for the events that are left out.
 type HandoverReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	LeftOut       uint64                 `protobuf:"varint,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	LeftOut uint64                 `protobuf:"varint,2,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// Nothing is taken, as the log is from before a rebuild or a restore.
+	Outdated      bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3378,12 +3380,20 @@ func (x *HandoverReceipt) GetLeftOut() uint64 {
 	return 0
 }
 
+func (x *HandoverReceipt) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
 // Debt is stored beside a log that was set aside, once leaders have taken what they can of it.
 type Debt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LeftOut uint64                 `protobuf:"varint,1,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The index of the last entry that was handed over.
 	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Outdated      bool   `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3430,6 +3440,13 @@ func (x *Debt) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *Debt) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 type Makers_Maker struct {
@@ -3801,13 +3818,15 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\x03R\x06closed\x12\x14\n" +
-	"\x05spans\x18\x04 \x01(\fR\x05spans\"<\n" +
+	"\x05spans\x18\x04 \x01(\fR\x05spans\"X\n" +
 	"\x0fHandoverReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
-	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\";\n" +
+	"\bleft_out\x18\x02 \x01(\x04R\aleftOut\x12\x1a\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"W\n" +
 	"\x04Debt\x12\x19\n" +
 	"\bleft_out\x18\x01 \x01(\x04R\aleftOut\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough*R\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1a\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_PAIRING\x10\x00\x12\x11\n" +
 	"\rPHASE_SEEDING\x10\x01\x12\x13\n" +
