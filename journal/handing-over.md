@@ -1,6 +1,22 @@
 # What a disk must hand over before it gives anything up
 
-**A design. Nothing here is built.** It fixes the stored formats and messages of version 5 that these open bugs need, so that mending them takes no further version.
+## What was built
+
+A node reads the logs that it has set aside, and resends each event to the admitted leader of the region that accepted it (internal/log/debt). The leader drops what it has by identity, so this needs no election, no rebuild and no new kind of entry.
+A replica that is stranded in another history sets its files aside at once, and gives way when they are taken. No replica retires while it owes events. A log whose twin has lost events stops trimming, and sets its files aside when it starts over.
+
+| tried | result |
+|---|---|
+| Give way at once, and pay later | Six tests failed. A replica now waits for its receipts |
+| Take any log from before a rebuild | It undid restores, and counted events twice in strayed ranges ([LOG-701](bugs/LOG-701-set-aside-logs-undo-a-restore.md)) |
+
+## What is left
+
+Events that are too old, or from before a rebuild or a restore, stay in their files. A command to send them needs a replicated record of what it has sent, or a repeat would count them twice. The rule is not yet in models/recovery.
+
+## The first design
+
+It is kept for its reasons. The bugs' own files say what was built for gaps, `init`, marks and declarations.
 
 | bug | what happens |
 |---|---|

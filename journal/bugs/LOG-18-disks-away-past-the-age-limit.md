@@ -25,3 +25,5 @@ The cursor can't wait for disks that may never return. Nor can a sink be given t
 
 **Tests.** `TestNoWatermarkPassesLostEventsBeforeTheirGapIsDeclared`, `TestWhatDisksHeldThroughALongAbsenceIsDeclaredAndKept` and `TestWhatAbandonedNodesAcknowledgedCountsPastTheAgeLimit` in internal/log/shard,
 and `TestACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap` in internal/harness/sim.
+
+**Still open.** Status now names the files, but [no command sends them](../handing-over.md#what-is-left). `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` is marked for a disk that returns after a rebuild.

@@ -17,3 +17,5 @@ If the plan gives that node the log, the log runs on one replica fewer, and wait
 **Not done.** The two histories are not merged unless the operator abandons the earlier side once more. Short of that, what only the later one holds doesn't count unless it is resent, and the operator who empties that node gives it up. The replica would have to hand it to the twin, as a superseded log does in `internal/log/recovery/tail.go`. Only a leader does that, and this replica can't be elected.
 
 **Tests.** `TestWhatOnlyALeftOverOverrideHoldsIsNotGivenUpUnasked` and `TestALeftOverOverrideRetiresOnAnEmptyDisk` in internal/log/quorum. `TestStatusNamesAnOverrideThatIsLeftOver` and `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` in internal/log/shard.
+
+**Since then** a replica [hands its events over with no leader](../handing-over.md), and status names the files that no log takes.

@@ -22,3 +22,5 @@ It breaks no promise. From the heal of the link, status says that this region ha
 `TestAnOldDiskFromAnOverrideKeepsWhatNeverCrossed` fails if either half of the condition is taken out. `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` and `TestAnOldDiskFromAnOverrideInheritsTheLogOnASecondAbandon` show the rest.
 
 **Since then** [admission](../lives.md) has replaced this repair. The tests are now `TestAnOldDiskFromAnOverrideHandsOverItsEventsOnASecondAbandon` and its neighbours.
+
+**Since then** a replica [hands its events over with no leader](../handing-over.md), and status names the files that no log takes.

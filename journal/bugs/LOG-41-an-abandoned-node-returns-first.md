@@ -32,3 +32,5 @@ On real processes under load the resume was refused, and went through after an e
 **A second reading** found the replaced tests as strict as before, and no promise broken. An upgrade with one machine dead never meets the new refusal: its logs wait for that node before they elect. After `region abandon` the resume went through, 55 s after the stop, and the run held.
 `power_cut_in_cut` held. `upgrade:cut` and `both_boot_ahead` each broke once, on two cores that up to four clusters shared. In the first the upgraded region never answered, probably because the script reads the cluster's name from a log after a fixed second; the logs weren't kept.
 In the second, prices paused for up to 7.4 s, and one read 1.9 where 2.0 was due. Each was then run once with the cores to itself, and held.
+
+**Since then** a replica [hands its events over with no leader](../handing-over.md), and status names the files that no log takes.

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -386,6 +387,9 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 		t.Fatal("the replica has given up its log, with no word from an operator")
 	}
 	w.wantLaterHistory(a, "c")
+	if bug := known.Bug(t, "LOG-18"); !a.holds(span("s", 0, 10)) {
+		bug.Errorf("the running log doesn't take the events back")
+	}
 }
 
 // The runbook's way to keep the events of both sides: each hands them to the twin in turn.

@@ -90,7 +90,7 @@ func TestADiskFromBeforeARestoreIsNotTakenForTheLog(t *testing.T) {
 			i := slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.leader == nil })
 			stray := w.nodes[east][i]
 			w.swap(stray, later[i])
-			if w.Run(10 * time.Second); stray.ledger.Closed() > w.leader(east).ledger.Closed()-1000 && stray.holds(givenUp) != w.nodes[east][(i+1)%3].holds(givenUp) {
+			if w.Run(10 * time.Second); stray.ledger.Closed() > w.leader(east).ledger.Closed()-1000 && stray.holds(givenUp) {
 				t.Errorf("a replica follows the log, and holds events that the others don't")
 			}
 			if c.early {
