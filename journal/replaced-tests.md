@@ -369,3 +369,7 @@ The tests of orders and epochs that the same commits changed are not judged here
 `TestAnAddedLogTakesNothingUntilItIsCounted` (CI-401), checked by a reader who didn't write it, is stricter. It keeps its seeds, times and checks, and also wants every node to refuse an event. It catches its plant in 30 of 30 seeds, where it did in 12 of 20, and still catches "the ranges aren't told of an added log".
 
 `TestASilentNodeHoldsFewCallsAndHearsThatTheyAreGivenUp` (CI-402) keeps its 768 callers and every check. The first 252 now start one at a time, within a wait of their own. Only its author has checked it so far.
+
+## A silent node's connections
+
+A second reading found CI-402's rewrite as strict: it has the same 768 callers, limits and assertions, and only starts the first 252 in turn.
