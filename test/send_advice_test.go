@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
 
 // followAdvice runs the command that send has printed, and returns the dead letters that it was advised to write.
@@ -222,8 +225,15 @@ func TestAGrowingFileCountsOnceThoughItsFirstRowFitsTwoWaysOfSendingIt(t *testin
 	named := fmt.Sprintf("at,cell,id\n%s.121Z,%s,1\n", second, cells[1])
 	c.run("send", fileWith(t, "r.csv", placed), "--source", "placed", "--mapping", one)
 	c.run("send", fileWith(t, "r.csv", placed), "--source", "placed", "--region", west, "--mapping", one)
+	raced := []string{"send", fileWith(t, "r.csv", placed), "--source", "raced", "--region", west}
+	c.run(append(raced, "--mapping", one)...)
+	loser, err := client.Dial(t.Context(), client.Config{URLs: []string{c.any(west)}, Pinned: true})
+	must(t, err)
+	defer loser.Close()
+	must(t, stored.Store(t.Context(), loser, stored.Claim{Source: "raced", Content: "seqs of a record", Schemes: []string{"2"}}))
 	c.Cut()
 	c.waitUntilCutShows()
+	fails(t, "twice", append(raced, "--dir", c.dir, "--mapping", two)...)
 	fails(t, "twice", "send", fileWith(t, "r.csv", placed), "--source", "placed", "--dir", c.dir, "--region", west, "--mapping", two)
 	c.run("send", fileWith(t, "r.csv", named), "--source", "named", "--region", east, "--mapping", timed)
 	named += fmt.Sprintf("%s.120Z,%s,2\n", second, cells[1])

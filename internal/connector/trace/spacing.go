@@ -23,9 +23,10 @@ func (l Load) claimSpacing(ctx context.Context, c *client.Client, source string,
 		return nil
 	}
 	claim := stored.Claim{Source: source, Content: "seqs of a record", Schemes: []string{fmt.Sprint(len(l.Mapping.Shapes))}}
-	if state, err := claim.State(ctx, c); state == stored.Contested {
+	state, err := claim.State(ctx, c)
+	if state == stored.Contested {
 		return errOtherSpacing
-	} else if err != nil || state == stored.Ours && survey.begun {
+	} else if err != nil || state == stored.Ours && survey.begun && l.refuseRivals(ctx, c, claim) == nil {
 		return err
 	}
 	hearTwin := func() error {
@@ -45,7 +46,15 @@ func (l Load) claimSpacing(ctx context.Context, c *client.Client, source string,
 	} else if err := hearTwin(); err != nil {
 		return err
 	}
-	claim.Schemes = nil // another run may have claimed at the same time
+	if survey.begun && state == stored.Ours { // both regions' batches fit this mapping, so any rival has lost
+		return nil
+	}
+	return l.refuseRivals(ctx, c, claim)
+}
+
+// refuseRivals fails if another run has claimed another spacing, as one may at the same time.
+func (l Load) refuseRivals(ctx context.Context, c *client.Client, claim stored.Claim) error {
+	claim.Schemes = nil
 	for shapes := 1; shapes <= mapping.MaxShapes; shapes++ {
 		if shapes != len(l.Mapping.Shapes) {
 			claim.Schemes = append(claim.Schemes, fmt.Sprint(shapes))

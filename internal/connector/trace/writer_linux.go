@@ -8,6 +8,9 @@ import (
 
 // hasWriter asks for a lease, which Linux grants to a file's owner unless it is open for writing.
 func hasWriter(file *os.File) bool {
+	if flags, _ := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); flags&unix.O_ACCMODE != unix.O_RDONLY {
+		return false // this very descriptor would be the writer
+	}
 	var system unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &system) != nil {
 		return false
