@@ -3,7 +3,7 @@
 ## What was built
 
 A node reads the logs that it has set aside, and resends each event to the admitted leader of the region that accepted it (internal/log/debt). The leader drops what it has by identity, so this needs no election, no rebuild and no new kind of entry.
-A replica that is stranded in another history sets its files aside at once, and gives way when they are taken. No replica retires while it owes events. A log whose twin has lost events stops trimming, and sets its files aside when it starts over.
+A replica that is stranded in another history sets its files aside at once, and gives way when they are taken. No replica retires while it is sending them. A log whose twin has lost events stops trimming, and sets its files aside when it starts over.
 
 | tried | result |
 |---|---|

@@ -8,3 +8,5 @@ Before that fix, one run had 9 count twice and 10 lost. So the fix was kept.
 **Likely cause.** Every copy of those ranges has counted lost entries, and the logs commit the same events again. It was not traced.
 
 **Test.** Its script in test/openbugs.
+
+**A lead.** In one run with trimmed logs, both regions still refused every read five minutes later, and `region rebuild east` failed as "not paired". It had no control.

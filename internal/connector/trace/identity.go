@@ -74,7 +74,9 @@ func (l Load) claim(ctx context.Context, c *client.Client, source string, survey
 	}
 	if begun, err := claims[0].Made(ctx, c); err != nil {
 		return err
-	} else if !begun && !l.kept {
+	} else if mended, err := mendedClaim(source).Made(ctx, c); err != nil {
+		return err
+	} else if mended || !begun && !l.kept { // it must last for as long as the file's claim
 		claims = slices.Insert(claims, 0, mendedClaim(source))
 	}
 	return stored.Store(ctx, c, claims...)

@@ -103,11 +103,14 @@ func (c *Courier) replaceAccounts(found []*account) {
 	c.accounts = found
 }
 
-// Owes reports whether the directory may have the only copy of some events.
-func (c *Courier) Owes() bool {
+// Sending reports whether a log that can be read has yet to be handed over.
+func (c *Courier) Sending() bool {
 	asked, _ := c.log.AsideCounts()
-	return !c.listed || asked != c.counted || slices.ContainsFunc(c.accounts, (*account).owes)
+	return !c.listed || asked != c.counted || slices.ContainsFunc(c.accounts, func(a *account) bool { return a.settled == nil && !a.damaged() })
 }
+
+// Owes reports whether the directory may have the only copy of some events.
+func (c *Courier) Owes() bool { return c.Sending() || slices.ContainsFunc(c.accounts, (*account).owes) }
 
 // Untaken is Owes, and is also true of logs that no leader will take.
 func (c *Courier) Untaken() bool {
