@@ -60,17 +60,6 @@ func TestVersion4WorksBesideThisOne(t *testing.T) {
 			r.sendRespelt(old, east, "--source", "second")
 			r.shouldCount(5, bug)
 		},
-		"it has sent a file to the other side of a cut": func(t *testing.T) {
-			b, _ := fakeBroker(t)
-			bug, r := known.Bug(t, "OP-502"), newRides(t, startCluster(t, "--ranges", "8"), b, 1)
-			r.cluster.waitUntilHealthy()
-			r.cluster.Cut()
-			r.cluster.waitUntilCutShows()
-			r.sendRespelt(old, west)
-			r.sendRespelt(binary, east)
-			r.cluster.Heal()
-			r.shouldCount(5, bug)
-		},
 		"its region is given the upgraded one's cursor": func(t *testing.T) {
 			bug, c := known.Bug(t, "OP-902"), startUpgradable(t, old)
 			c.gather(pricedCells[0], "RIDE_REQUEST", 100)

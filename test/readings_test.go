@@ -88,7 +88,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			sendBoth := func(program, region string) {
 				for r, mapping := range map[*rides]string{byPlaces: fileWith(t, "m.yaml", plain), byFields: named("upgraded")} {
 					r.cluster = c
-					must(t, daemon(t, program, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--mapping", mapping, "--addr", c.any(region), "--region", region).Wait())
+					must(t, daemon(t, program, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--mapping", mapping, "--dir", c.dir, "--region", region).Wait())
 				}
 			}
 			c.kill(c.names(east)...)

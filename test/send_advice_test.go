@@ -185,10 +185,10 @@ func TestAFileThatGainsAnEventInACutCountsOnce(t *testing.T) {
 	c.Cut()
 	c.waitUntilCutShows()
 	c.run("send", files[0], "--region", east, "--mapping", one)
-	fails(t, "--without-other-region", "send", files[0], "--dir", c.dir, "--region", west, "--mapping", two)
+	fails(t, "twice", "send", files[0], "--dir", c.dir, "--region", west, "--mapping", two)
 	fails(t, "twice", "send", files[1], "--dir", c.dir, "--region", west, "--mapping", one)
 	for _, region := range []string{east, west} {
-		c.run("send", files[2], "--region", region, "--mapping", two, "--without-other-region")
+		c.run("send", files[2], "--region", region, "--mapping", two)
 	}
 	c.Heal()
 	c.waitUntilHealthy()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/trace"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
@@ -51,7 +54,7 @@ func newSendCommand() *cobra.Command {
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
-	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "in a cut, begin a file whose mapping has several events and no identity; it must be sent under no other mapping")
+	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "begin any file though the other region is out of reach; every run must have the same file, mapping and program")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !load.Replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
@@ -72,6 +75,9 @@ func newSendCommand() *cobra.Command {
 		}
 		defer c.Close()
 		load.Grid = c.Grid()
+		load.Dial = func(ctx context.Context, region event.Region) (*client.Client, error) {
+			return connection.dial(ctx, regionValue(region.String()))
+		}
 		if id := load.Mapping.Identity; id != nil && !load.Replay {
 			config, err := connection.config()
 			if err != nil {

@@ -8,6 +8,6 @@
 
 **Fix.** A mapping with several events claims their number, and begins a file only once both regions have the claim, or on `--without-other-region`. A source for each event's name was rejected: an upgrade is a cut, in which it would rename what version 4 had stored in the other region.
 
-**Cost.** Such a file is refused in a cut, and otherwise begins about a second later.
+**Cost.** That of [CONN-606](CONN-606-a-file-gains-an-identity-in-a-cut.md), whose rule has replaced this one.
 
 **Test.** `TestAFileThatGainsAnEventInACutCountsOnce`.

@@ -10,4 +10,4 @@
 
 **Cost.** One reservation and some questions for each new file. Two rival runs may both be refused; the file then needs a `--source` of its own.
 
-**Test.** `TestAGrowingFileCountsOnceThoughItsFirstRowFitsTwoWaysOfSendingIt`. The two runs at once were checked only by their script.
+**Test.** `TestAGrowingFileCountsOnceThoughItsFirstRowFitsTwoWaysOfSendingIt`. `TestARunThatIsOvertakenIsRefusedAndTheOtherCanBeRepeated` in internal/connector/trace has the two runs at once, and fails without the second look.

@@ -8,8 +8,9 @@
 
 **Fix.** A list of batches has `twin_awaits_upgrade`. While that holds, files get version 4's reading; afterwards `send` waits while a backlog crosses. To refuse such files in every cut was rejected, as clusters that version 4 never ran would pay for it.
 
-**Cost.** Up to 2 s at the start in a cut. A cut that comes after the upgraded regions have met, and before the backlog has crossed, is not covered.
+**Cost.** Up to 2 s at the start in a cut.
 
 **Test.** `TestWhatVersion4BeganIsFinishedUnderItsReading`.
 
-**What is left has a marked test.** `TestVersion4WorksBesideThisOne` has each version send the file to one side of a cut, and counts 10 of 5.
+**The rest**, a cut between upgraded regions with each version's `send` on one side, has the fix of [CONN-606](CONN-606-a-file-gains-an-identity-in-a-cut.md). A file in which the readings do differ is in no plain way, and gets a claim at which version 4 refuses it.
+`TestAFileIsSentInOneWayThoughTheRegionsAreCutOff` has both orders, by places and by fields, and failed without that.

@@ -10,4 +10,4 @@
 
 **Cost.** One question at each run.
 
-**Test.** None in CI yet. It was checked by the script that showed it, which takes 105 s.
+**Test.** `TestEveryRunRenewsTheClaimOfAFilesReading` in internal/connector/trace, which fails without the fix.

@@ -7,9 +7,16 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/twinsurge/twinsurge/client"
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
+
+// Cluster is what claims need of a client.Client.
+type Cluster interface {
+	Shards() int
+	ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error)
+	ReservePages(ctx context.Context, source string, pages ...uint64) error
+}
 
 // Claim records in the cluster how some content has been given identities, so that a sender which would give it others can stop.
 //
@@ -22,6 +29,8 @@ type Claim struct {
 }
 
 const anyScheme = ""
+
+func (c Claim) pageSchemes() []string { return append(slices.Clip(c.Schemes), anyScheme) }
 
 // page may never change, since senders of different releases must find each other's claims.
 func (c Claim) page(scheme string, shards int) uint64 {
@@ -44,18 +53,18 @@ const (
 	Contested       // it is claimed, and under none of them
 )
 
-func (c Claim) reserved(ctx context.Context, cluster *client.Client, scheme string) (bool, error) {
+func (c Claim) reserved(ctx context.Context, cluster Cluster, scheme string) (bool, error) {
 	listed, err := cluster.ListBatchesAt(ctx, c.Source, c.page(scheme, cluster.Shards())<<event.PageBits, 1)
 	return listed.GetReserved(), err
 }
 
 // Made reports whether the content has been claimed, under whatever scheme.
-func (c Claim) Made(ctx context.Context, cluster *client.Client) (bool, error) {
+func (c Claim) Made(ctx context.Context, cluster Cluster) (bool, error) {
 	return c.reserved(ctx, cluster, anyScheme)
 }
 
 // State asks the cluster.
-func (c Claim) State(ctx context.Context, cluster *client.Client) (State, error) {
+func (c Claim) State(ctx context.Context, cluster Cluster) (State, error) {
 	if made, err := c.Made(ctx, cluster); !made {
 		return Free, err
 	}
@@ -73,11 +82,14 @@ func (c Claim) State(ctx context.Context, cluster *client.Client) (State, error)
 }
 
 // Store makes claims. Those of one Source reach the other region in order.
-func Store(ctx context.Context, cluster *client.Client, claims ...Claim) error {
-	bySource := map[string][]uint64{}
+func Store(ctx context.Context, cluster Cluster, claims ...Claim) error {
+	bySource, seen := map[string][]uint64{}, map[Page]bool{}
 	for _, c := range claims {
-		for _, scheme := range append(slices.Clip(c.Schemes), anyScheme) {
-			bySource[c.Source] = append(bySource[c.Source], c.page(scheme, cluster.Shards()))
+		for _, scheme := range c.pageSchemes() {
+			if page := c.page(scheme, cluster.Shards()); !seen[Page{c.Source, page}] {
+				seen[Page{c.Source, page}] = true
+				bySource[c.Source] = append(bySource[c.Source], page)
+			}
 		}
 	}
 	for source, pages := range bySource {

@@ -107,7 +107,7 @@ func (s *csvSplitter) advance() error {
 		first := !s.begun
 		s.begun = true
 		s.raw.place = s.places
-		if !first || slices.ContainsFunc(s.row, mapping.MayLocate) {
+		if s.raw.unplaced = first && !slices.ContainsFunc(s.row, mapping.MayLocate); !s.raw.unplaced {
 			s.places++
 		}
 		if !mapping.Blank(s.row) && !(first && preamble.MatchString(strings.Join(s.row, string(s.rows.Comma)))) {

@@ -31,57 +31,6 @@ func checkUnsent(ctx context.Context, c *client.Client, source string, survey Su
 	return err
 }
 
-func fileClaim(source string) stored.Claim { return stored.Claim{Source: source, Content: "file"} }
-
-// claim refuses a file that has been sent under other identities from its fields, and records those that it gets now.
-// A file that is sent by its records' places makes no claim, as checkUnsent finds its batches.
-func (l Load) claim(ctx context.Context, c *client.Client, source string, survey Survey) error {
-	if c.ClusterName() == "" { // version 3 can't list claims
-		return nil
-	}
-	claims := []stored.Claim{fileClaim(source)}
-	if l.byFields() {
-		digest := l.Mapping.Identity.Digest()
-		claims[0].Schemes = []string{digest, digest + " respelt"}
-		add := func(content, shape string) {
-			at := slices.IndexFunc(claims, func(c stored.Claim) bool { return c.Content == content })
-			if at < 0 {
-				at = len(claims)
-				claims = append(claims, stored.Claim{Source: source, Content: content})
-			}
-			claims[at].Schemes = append(claims[at].Schemes, digest+shape)
-		}
-		for _, first := range survey.firsts { // an event that is renamed has other identities too
-			add(fmt.Sprintf("%d %d %d %x", first.Line, first.Time, uint8(first.Kind), uint64(first.Cell)), first.shapeName())
-		}
-		for m := range survey.makers { // a mended mapping may have other firsts
-			add(fmt.Sprint("kind ", uint8(m.kind)), m.shape)
-		}
-	}
-	for _, claim := range claims {
-		if state, err := claim.State(ctx, c); err != nil {
-			return err
-		} else if state == stored.Contested {
-			return &client.Error{Reason: client.IdentityReused, Message: "the file has been sent by a mapping with another identity, or other names under events, " +
-				"and would count twice; if this mapping makes other events of it, give a --source of its own"}
-		}
-	}
-	if !l.byFields() || survey.Events == 0 {
-		return nil
-	}
-	if l.respells { // so that version 4 refuses the file
-		claims[0].Schemes = claims[0].Schemes[1:]
-	}
-	if begun, err := claims[0].Made(ctx, c); err != nil {
-		return err
-	} else if mended, err := mendedClaim(source).Made(ctx, c); err != nil {
-		return err
-	} else if mended || !begun && !l.kept { // it must last for as long as the file's claim
-		claims = slices.Insert(claims, 0, mendedClaim(source))
-	}
-	return stored.Store(ctx, c, claims...)
-}
-
 // maker is a shape that has made an event of some kind.
 type maker struct {
 	kind  event.Kind

@@ -43,14 +43,16 @@ type Survey struct {
 	// A record with no position counts, so that a replay's times don't depend on whether it is sent.
 	Earliest, Latest Record
 
-	file     *io.SectionReader
-	origin   event.Millis // the time that a replay moves to its Start
-	unsorted bool
-	makers   map[maker]bool // if the records carry their identities
-	begun    bool           // the cluster has batches of the file
-	rivals   map[rival]bool
-	firsts   []Record  // of each shape, if the records carry their identities
-	schedule *schedule // for the replay of a file that is unsorted
+	file          *io.SectionReader
+	origin        event.Millis // the time that a replay moves to its Start
+	unsorted      bool
+	twoContents   bool           // see hasTwoContents
+	firstUnplaced bool           // its first record takes no Place
+	makers        map[maker]bool // if the records carry their identities
+	begun         bool           // the cluster has batches of the file
+	rivals        map[rival]bool
+	firsts        []Record  // of each shape, if the records carry their identities
+	schedule      *schedule // for the replay of a file that is unsorted
 }
 
 func (s *Survey) add(record Record) {
@@ -124,7 +126,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if s.rivals, err = l.findRivals(fingerprints); err != nil {
 		return s, err
 	}
-	s.Digest = digest.Sum(nil)
+	s.Digest, s.twoContents, s.firstUnplaced = digest.Sum(nil), l.hasTwoContents(s), l.isFirstUnplaced(s)
 	if lines, ok := text.(*finishedLines); ok {
 		s.Unfinished = lines.unfinished
 	}
@@ -163,12 +165,16 @@ type Load struct {
 	Start        time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
 	Speed        float64   // and the others follow this many times faster than they did
 	StartGiven   bool      // by the user, so another run may have had the same Start
-	WithoutTwin  bool      // the user says that the other region gets the file under no other mapping
+	WithoutTwin  bool      // the user says that the other region gets the file in no other way
 	Progress     func(stored int)
+	Dial         func(context.Context, event.Region) (*client.Client, error) // for a client that keeps to one region; it may be nil
 
 	// KeepNames sets these, if version 4 may read the file otherwise.
-	kept     bool // it keeps that reading
-	respells bool // some of its records have other names
+	kept         bool // it keeps that reading
+	respells     bool // some of its records have other names
+	twoSpellings bool // the two readings would name some record otherwise
+
+	firstMended bool // the file was begun while its first row took no place
 }
 
 // Result says what is known to be stored.
@@ -200,17 +206,14 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	var err error
 	if l.byFields() {
 		err = checkUnsent(ctx, c, u.result.Source, survey)
-	} else if l.Mapping, err = l.chooseReading(ctx, c, u.result.Source, survey); err == nil {
+	} else if err = l.followEarlierRuns(ctx, c, u.result.Source, survey); err == nil {
 		numbering, err = l.chooseNumbering(ctx, u, &survey)
 	}
 	if err == nil && !l.Replay && l.Source == "" && l.DeadLetters == nil && !survey.begun {
 		err = checkTimes(ctx, c, u.result.Source, survey)
 	}
-	if err == nil && !l.Replay { // by now the other region's earlier claims have crossed, unless it is cut off
-		err = l.claim(ctx, c, u.result.Source, survey)
-	}
-	if err == nil && !l.byFields() && (!l.Replay || l.StartGiven) {
-		err = l.claimSpacing(ctx, c, u.result.Source, survey)
+	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
+		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
 	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"time"
@@ -76,7 +77,7 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 		err = errMayBeNumberedOtherwise
 	}
 	if err != nil || len(found) == 0 {
-		return byRecord, true, err
+		return l.numberings()[0], true, err
 	}
 	survey.begun = true
 	if l.Replay {
@@ -87,8 +88,21 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	return found.numbering(source, l.numberings(), func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
 }
 
+// isFirstUnplaced reports whether the file's first record takes no place, as a row of CSV without headings may not.
+func (l Load) isFirstUnplaced(survey Survey) bool {
+	text, err := l.text(survey.file, io.Discard)
+	if err != nil {
+		return false
+	}
+	first, _ := splitter(text, l.Mapping)()
+	return first.unplaced
+}
+
+// numberings returns those that the file may have been begun under, the likeliest first.
 func (l Load) numberings() []numbering {
-	if l.Mapping.Columns != nil {
+	if l.firstMended {
+		return []numbering{firstApart}
+	} else if l.Mapping.Columns != nil {
 		return []numbering{byRecord, byEvent, firstApart}
 	}
 	return []numbering{byRecord, byEvent}
@@ -138,8 +152,8 @@ func (stored batches) numbering(source string, among []numbering, records func(n
 			return n, free > 0, err
 		}
 	}
-	if _, free, err := stored.compare(records(byRecord)); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
-		return byRecord, false, err
+	if _, free, err := stored.compare(records(among[0])); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
+		return among[0], false, err
 	}
 	return 0, false, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
 		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"time"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
@@ -17,7 +18,7 @@ func (l *Load) KeepNames(ctx context.Context, c *client.Client, file *io.Section
 	}
 	digest := sha256.New()
 	respelt := l.respelt(file, digest)
-	if len(respelt) == 0 && !l.Mapping.ReadOtherwiseBy4() {
+	if l.twoSpellings = len(respelt) > 0; !l.twoSpellings && !l.Mapping.ReadOtherwiseBy4() {
 		return nil
 	}
 	kept, err := l.keepsVersion4(ctx, c, l.source(Survey{Digest: digest.Sum(nil)}))
@@ -96,6 +97,46 @@ func (l Load) resendOtherwise(ctx context.Context, u *upload, survey Survey) err
 		}
 	}
 	return nil
+}
+
+// hasTwoContents reports whether the two readings make different events of some record.
+func (l Load) hasTwoContents(survey Survey) bool {
+	if !l.Mapping.ReadOtherwiseBy4() {
+		return false
+	}
+	text, err := l.text(survey.file, io.Discard)
+	if err != nil {
+		return true
+	}
+	m := l.Mapping.Checking()
+	other := m.WithOtherContents()
+	for next := splitter(text, m); ; {
+		raw, err := next()
+		if err != nil {
+			return err != io.EOF
+		}
+		for i, shape := range m.Shapes {
+			ours, err := shape.Event(raw.values, &l.Grid, time.Time{})
+			theirs, theirErr := other.Shapes[i].Event(raw.values, &l.Grid, time.Time{})
+			if err == nil && theirErr == nil && ours != theirs {
+				return true
+			}
+		}
+	}
+}
+
+// followEarlierRuns learns how a file that is sent by its records' places has been read.
+func (l *Load) followEarlierRuns(ctx context.Context, c *client.Client, source string, survey Survey) error {
+	if l.Mapping.Columns != nil && !survey.firstUnplaced && c.ClusterName() != "" {
+		held, err := stored.WhichHeld(ctx, c, firstRowClaim(source, true), firstRowClaim(source, false))
+		if err != nil {
+			return err
+		}
+		l.firstMended = held[0] && !held[1]
+	}
+	chosen, err := l.chooseReading(ctx, c, source, survey)
+	l.Mapping, l.kept = chosen, chosen != l.Mapping
+	return err
 }
 
 // chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places,

@@ -151,11 +151,12 @@ func endsLinesWithCR(text []byte) bool {
 
 // rawRecord is a record whose end has been found.
 type rawRecord struct {
-	line   int
-	place  uint64
-	values mapping.Record // unless it is bad beyond a doubt
-	bad    error
-	text   func() string // until the next is read
+	line     int
+	place    uint64
+	unplaced bool
+	values   mapping.Record // unless it is bad beyond a doubt
+	bad      error
+	text     func() string // until the next is read
 }
 
 // jsonDocument matches the start of an array of objects, or of an indented object.

@@ -1,0 +1,131 @@
+package trace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+// agree sees to it that both regions get a file in one way. They can't tell each other in a cut, so only the plain way
+// needs no word from the other region. Any other is begun only once both have its claims, and neither has a rival's.
+func (w way) agree(ctx context.Context, c *client.Client) error {
+	newReplay := w.Replay && !w.StartGiven // no other run has its source yet
+	if c.ClusterName() == "" || newReplay && w.oddity() == "" {
+		return nil // version 3 can't list claims
+	}
+	agreed := stored.Claim{Source: w.file, Content: "agreed", Schemes: []string{w.name()}}
+	state, err := agreed.State(ctx, c)
+	if err != nil {
+		return err
+	}
+	claims, err := w.claims(ctx, c, state == stored.Ours)
+	if err != nil || w.survey.Events == 0 {
+		return err
+	} else if state == stored.Ours || newReplay {
+		return stored.Store(ctx, c, append(claims, agreed)...)
+	}
+	err = w.propose(ctx, agreed, func() error { return w.hearTwin(ctx, c) }, c)
+	if err == errUnheard {
+		err = w.proposeToEach(ctx, agreed)
+	}
+	if err == errUnheard {
+		return fmt.Errorf("%w, and the file would count twice if that got it in another way, since %s: run this again once that region is back, "+
+			"or with --without-other-region if every run has this very file, mapping and program", err, w.oddity())
+	}
+	return err
+}
+
+var errUnheard = errors.New("the other region is cut off and out of reach")
+
+// hearTwin waits until each region has the other's claims so far, if the way needs that.
+func (w way) hearTwin(ctx context.Context, c *client.Client) error {
+	if w.oddity() == "" || w.WithoutTwin {
+		return nil
+	}
+	lister := stored.Lister{Client: c, Reserved: true}
+	if _, err := lister.Page(ctx, w.file, 0); err != nil || !lister.CutOff {
+		return err
+	}
+	return errUnheard
+}
+
+// propose stores the claims through each client, and then looks for those of a run at the same time.
+// It looks beforehand too, so that a refusal seldom leaves a claim.
+func (w way) propose(ctx context.Context, agreed stored.Claim, hearTwin func() error, clients ...stored.Cluster) error {
+	look := func(c stored.Cluster) error {
+		if err := hearTwin(); err != nil {
+			return err
+		}
+		return w.refuseRivals(ctx, c)
+	}
+	claim := func(c stored.Cluster) error {
+		claims, err := w.claims(ctx, c, false)
+		if err != nil {
+			return err
+		}
+		return stored.Store(ctx, c, claims...)
+	}
+	settle := func(c stored.Cluster) error { return stored.Store(ctx, c, agreed) }
+	for _, step := range []func(stored.Cluster) error{look, claim, look, settle} {
+		for _, c := range clients {
+			if err := step(c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// proposeToEach is for a sender that reaches both sides of a cut.
+func (w way) proposeToEach(ctx context.Context, agreed stored.Claim) error {
+	if w.Dial == nil {
+		return errUnheard
+	}
+	var clients []stored.Cluster
+	for _, region := range []event.Region{event.East, event.West} {
+		reaching, cancel := context.WithTimeout(ctx, timing.Fresh)
+		defer cancel()
+		c, err := w.Dial(reaching, region)
+		if err != nil {
+			return errUnheard
+		}
+		defer c.Close()
+		if _, err := c.ListBatchesAt(reaching, w.file, 0, 1); err != nil {
+			return errUnheard
+		} else if fits, err := w.fits(ctx, c); err != nil {
+			return err
+		} else if !fits {
+			return errBegunElsewhere
+		}
+		clients = append(clients, c)
+	}
+	return w.propose(ctx, agreed, func() error { return nil }, clients...)
+}
+
+var errBegunElsewhere = errors.New("the regions are cut off, and the other has begun the file, or its copies, in another way, so it could count twice: " +
+	"finish it there, or once the regions hear each other")
+
+// fits reports whether what a region has of the file was sent in this way.
+func (w way) fits(ctx context.Context, c *client.Client) (bool, error) {
+	if _, err := w.claims(ctx, c, false); err != nil {
+		return false, err
+	}
+	found, err := storedBatches(ctx, &stored.Lister{Client: c}, w.file, w.survey.Places*mapping.MaxShapes)
+	switch {
+	case err != nil, w.byFields() && len(found) > 0:
+		return false, err
+	case len(found) > 0:
+		matching, _, err := found.compare(w.records(w.inFile(w.survey), w.numbering, w.survey.origin))
+		return matching == len(found), err
+	case w.byFields() && (w.twoSpellings || w.survey.twoContents):
+		kept, err := w.keepsVersion4(ctx, c, w.file)
+		return kept == w.kept, err
+	}
+	return true, nil
+}
