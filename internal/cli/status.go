@@ -140,7 +140,7 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 			either(gap.MayCountTwice, "; resends may count twice", ""))
 	}
 	if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
-		fmt.Fprintf(out, "a gap grows while nodes may still run an abandoned log; if they are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
+		fmt.Fprintf(out, "a gap grows while nodes may still run a log that was given up, at the addresses that they had then; if those are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
 	}
 	printSettings(out, s.Settings)
 	fmt.Fprintf(out, "policy version %d, %d caps in force, prices kept for %s\n", s.PolicyVersion, s.CapsInForce, span(s.NowMs-s.HistoryFromMs))

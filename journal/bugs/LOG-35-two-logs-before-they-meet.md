@@ -33,7 +33,7 @@ This also covers abandoned nodes that return apart and are resumed, and [ROW-7](
 | Only overrides by a minority | An old disk can have a majority of a roster that the log has left |
 | Ask only the abandoned nodes | Their log may have moved to others beside them |
 
-**What is left.** A node that answers from an empty disk, and later runs on its old one, has been struck off. So has every node if the region then loses all its disks. Either way the abandoned side needs a false word to serve.
+**What is left.** A node that answers from an empty disk, and later runs on its old one, may have ended the gap. The abandoned side then needs a false word to serve. [OP-601](OP-601-a-rebuilds-gap-does-not-grow.md) has rebuilds, restores and answers that go stale.
 
 **Cost.** If two abandoned nodes never return under their names, the gap grows until one more command. A sender that resends whenever a gap grows should heed `growing`.
 

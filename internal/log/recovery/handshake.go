@@ -20,6 +20,8 @@ type Facts struct {
 	Voters int           // nodes, not Raft IDs
 	// SilentVoters are the voters' nodes that the leader has not heard from lately.
 	SilentVoters []string
+	// Unheard counts the nodes that may be running another history of the log.
+	Unheard int
 
 	Closed event.Millis // the last committed time; zero if the log has never had an entry with one
 	// OwnsTime is false in a founding or a refill, when the log makes no commit times of its own.
@@ -97,7 +99,7 @@ func (l *Life) open(f Facts, terms *Terms) {
 		return
 	}
 	if l.state.Stage != Admitted {
-		l.declareLost(l.lost(f))
+		l.declareLost(l.lost(f), f)
 	}
 	l.change(func(s *recoverypb.State) {
 		s.Stage = Admitted
@@ -190,6 +192,7 @@ func (l *Life) Greet(committed *recoverypb.State) *recoverypb.Greeting {
 	}
 	g := &recoverypb.Greeting{Life: committed.Life, Stage: committed.Stage, Refusal: committed.Refusal, Request: committed.Request, Record: committed.Record}
 	g.GrowsAfterMs = committed.GrowsAfterMs
+	l.greetWithNodes(g, committed)
 	g.GapsDigest = gaps.Digest(committed.Gaps)
 	if g.GapsDigest != l.twin.GetGapsDigest() {
 		g.Gaps = committed.Gaps

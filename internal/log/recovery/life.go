@@ -102,6 +102,9 @@ func successor(last *recoverypb.State, e Election) *recoverypb.State {
 		Unheard:          last.GetUnheard(),
 		GrowsAfterMs:     last.GetGrowsAfterMs(),
 		TwinGrowsAfterMs: last.GetTwinGrowsAfterMs(),
+		Nodes:            last.GetNodes(),
+		Destroyed:        last.GetDestroyed(),
+		TwinNodes:        last.GetTwinNodes(),
 	}
 	if next.Refusal != nil {
 		next.Stage = Refused

@@ -86,7 +86,7 @@ func (l *Life) Outlive(f Facts, pricesKeptFor time.Duration) {
 
 // giveUpUnconfirmed is for a life that opens with no twin to say what its log has lost.
 func (l *Life) giveUpUnconfirmed(f Facts) {
-	l.declareLost(gaps.Lost(l.region, f.Confirmed, max(f.Closed, f.Now)))
+	l.declareLost(gaps.Lost(l.region, f.Confirmed, max(f.Closed, f.Now)), f)
 }
 
 // Survive admits this life as an operator has the twin rebuilt from it. Its history is now the only one, though it may be a backup's.
@@ -110,7 +110,8 @@ func (l *Life) BeginAlone() {
 // lasting returns the part of a State that outlasts a rebuild of either log.
 func lasting(s *recoverypb.State) *recoverypb.State {
 	return &recoverypb.State{Life: s.Life, Minorities: s.Minorities, Rollbacks: s.Rollbacks, Gaps: s.Gaps,
-		Unheard: s.Unheard, GrowsAfterMs: s.GrowsAfterMs, TwinGrowsAfterMs: s.TwinGrowsAfterMs}
+		Unheard: s.Unheard, GrowsAfterMs: s.GrowsAfterMs, TwinGrowsAfterMs: s.TwinGrowsAfterMs,
+		Nodes: s.Nodes, Destroyed: s.Destroyed, TwinNodes: s.TwinNodes}
 }
 
 // ForgetTwin is for a log that has yet to open, and whose twin has started from nothing. The new twin doesn't descend from the recorded life.

@@ -32,8 +32,9 @@ type Stage struct {
 
 	peer       peer
 	judge      *digest.Judge
-	lostPrices bool          // see CheckKept; not yet in an entry
-	unheardDue time.Duration // see AskUnheard
+	lostPrices bool // see CheckKept; not yet in an entry
+	inquiry    inquiry
+	inPlan     plannedNodes
 
 	seeding  seeding
 	drain    drain
@@ -68,9 +69,14 @@ func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Sta
 	s.judge = s.newJudge(view.Tip.Verdict())
 	s.life = Lead(view.Tip.Recovery(), Election{Region: view.Region, Life: origin.Life, Overridden: elections.NewTo(view.Tip.Pairing()),
 		Minorities: origin.Minorities, Rollbacks: origin.Rollbacks, Closed: view.Tip.Closed(), Uptime: view.Uptime()})
-	if elections.NewTo(view.Tip.Pairing()) && view.Tip.Recovery().GetLife() != origin.Life {
-		s.suspect(origin.Abandoned)
+	s.inquiry.clearUntil = map[string]time.Duration{}
+	if s.life.State().Nodes == nil { // a State may have been stored without that list
+		s.life.suspect(s.life.State().Unheard)
 	}
+	if elections.NewTo(view.Tip.Pairing()) && view.Tip.Recovery().GetLife() != origin.Life {
+		s.life.suspect(append(s.Plan.Local.LogNodes(s.Self().Shard), origin.Abandoned...))
+	}
+	s.life.trackNodes(s.planned())
 	return s
 }
 
@@ -93,6 +99,7 @@ func (s *Stage) stranded() bool {
 func (s *Stage) facts(in Inputs) Facts {
 	f := Facts{Uptime: s.Uptime(), Voters: in.Voters, SilentVoters: in.SilentVoters, Closed: s.Applied.Closed(), OwnsTime: s.Tip.Open(),
 		Refilling: !s.Tip.Open() && s.peer.recorded.GetTwinRebuiltAt() != 0, Now: in.Now, Confirmed: s.Applied.TwinSaw(), Received: in.Received, Early: in.Early}
+	f.Unheard = len(namesOf(s.unheard()))
 	if s.Applied.Recovery().GetLife() == s.life.State().Life {
 		f.Age = f.Uptime - in.LifeSeenAt
 	}
@@ -157,7 +164,8 @@ func (s *Stage) Seal(e *shardpb.Entry) {
 		panic("recovery: an entry shares its pairing with the tip")
 	}
 	s.recordGrowth(e)
-	s.life.endGrowth(max(event.Millis(e.Closed), s.Tip.Closed()))
+	s.recordUnheard(max(event.Millis(e.Closed), s.Tip.Closed()))
+	s.life.trackNodes(s.planned())
 	if rule := brokenRule(s.Tip.Pairing(), e); rule != "" {
 		panic("recovery: " + rule)
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/gaps"
@@ -12,44 +13,90 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// Abandoned nodes may only be cut off, and go on acknowledging, with any others that are cut off beside them.
-// So an override's gap grows with the watermark, until too few nodes to run a log have yet to say that they hold no earlier history.
+// The nodes of a log that was abandoned, rebuilt or restored may only be cut off, and go on acknowledging.
+// So its gap grows with the watermark until, at one time, too few nodes to run a log fail to say that they hold no other history.
+// A node's word lapses, since the other log may take it in afterwards. nodes.go has whom the leader asks.
 
-// suspect lists the nodes that may run the log which an override has replaced.
-func (s *Stage) suspect(abandoned []string) {
-	nodes := slices.Concat(s.life.State().Unheard, abandoned, s.Plan.Local.LogNodes(s.Self().Shard))
-	for _, member := range s.Plan.Local.Members {
-		nodes = append(nodes, member.Name)
-	}
-	slices.Sort(nodes)
-	s.life.change(func(state *recoverypb.State) { state.Unheard = slices.Compact(nodes) })
-	s.Acquit(s.Self().Node)
+const clearFor = 2 * timing.Report
+
+// inquiry is a leader's state in that.
+type inquiry struct {
+	asked      *recoverypb.Nodes
+	due        time.Duration
+	clearUntil map[string]time.Duration // by name
 }
+
+// inDoubt reports whether a gap grows, or the life may yet open with one.
+func (l *Life) inDoubt() bool { return l.state.Stage != Admitted || l.state.GrowsAfterMs != 0 }
 
 // AskUnheard returns the questions that are due. lineage is the log's, as in quorum.Group.Lineage.
 func (s *Stage) AskUnheard(lineage uint64) (questions []ledger.Message) {
-	if s.Uptime() < s.unheardDue {
+	nodes := s.life.State().Nodes
+	if !s.life.inDoubt() || nodes.GetDigest() == s.inquiry.asked.GetDigest() && s.Uptime() < s.inquiry.due {
 		return nil
 	}
-	s.unheardDue = s.Uptime() + timing.Report
-	for _, node := range s.life.State().Unheard {
-		questions = append(questions, ledger.Message{To: s.Self().At(node), Body: &shardpb.RivalCheck{Lineage: lineage}})
+	s.inquiry.asked = nodes
+	s.inquiry.due = s.Uptime() + timing.Report
+	for _, node := range namesOf(nodes.GetPlaces()) {
+		if node != s.Self().Node {
+			questions = append(questions, ledger.Message{To: s.Self().At(node), Body: &shardpb.RivalCheck{Lineage: lineage}})
+		}
 	}
 	return questions
 }
 
-// Acquit takes the word of some nodes, or of an operator, that they hold no earlier history of the log.
-// It reports whether that is committed.
-func (s *Stage) Acquit(nodes ...string) bool {
-	named := func(node string) bool { return slices.Contains(nodes, node) }
-	s.life.change(func(state *recoverypb.State) { state.Unheard = slices.DeleteFunc(state.Unheard, named) })
-	committed := s.Applied.Recovery()
-	return committed.GetLife() == s.life.State().Life && !slices.ContainsFunc(committed.Unheard, named)
+// HearClear takes a node's word that it holds no other history of the log.
+func (s *Stage) HearClear(node string) { s.inquiry.clearUntil[node] = s.Uptime() + clearFor }
+
+// unheard returns the places where another history may be running. A node speaks only for the address that it has now.
+func (s *Stage) unheard() (places []string) {
+	if !s.life.inDoubt() {
+		return nil
+	}
+	state := s.life.State()
+	for _, place := range state.Nodes.GetPlaces() {
+		name := nameOf(place)
+		_, present := slices.BinarySearch(s.planned().Places, place)
+		answers := (present || place == name) && (name == s.Self().Node || s.Uptime() < s.inquiry.clearUntil[name])
+		if _, destroyed := slices.BinarySearch(state.Destroyed, place); !answers && !destroyed {
+			places = append(places, place)
+		}
+	}
+	return places
 }
 
-// endGrowth gives the gap its end, in the entry that acquits the last nodes. now is that entry's time.
+// CallDestroyed takes an operator's word that some unheard nodes will never run on their disks again, and reports whether that is committed.
+func (s *Stage) CallDestroyed(names []string) bool {
+	named := func(place string) bool { return slices.Contains(names, nameOf(place)) }
+	places := slices.DeleteFunc(s.unheard(), func(place string) bool { return !named(place) })
+	s.life.change(func(state *recoverypb.State) { state.Destroyed = sortedUnion(state.Destroyed, places) })
+	committed := s.Applied.Recovery()
+	return committed.GetLife() == s.life.State().Life && slices.Equal(committed.Destroyed, s.life.State().Destroyed) && !slices.ContainsFunc(committed.Unheard, named)
+}
+
+// recordUnheard names the nodes for which a gap grows or is about to, or else ends it. closed is the next entry's commit time.
+func (s *Stage) recordUnheard(closed event.Millis) {
+	state := s.life.State()
+	var names []string
+	if state.GrowsAfterMs != 0 || state.Overridden && !Open(state) {
+		names = namesOf(s.unheard())
+	}
+	answered := s.Uptime()-s.ledAt >= timing.Report
+	switch {
+	case len(names) >= leastVoters:
+		if len(state.Unheard) == 0 || answered && !slices.Equal(names, state.Unheard) {
+			s.life.change(func(state *recoverypb.State) { state.Unheard = names })
+		}
+	case s.Tip.Open():
+		s.life.endGrowth(closed)
+	case s.life.twin != nil: // a refill's commit times are old ones
+		s.life.endGrowth(event.Millis(s.life.twin.NowMs) + ledger.Millis(s.Uptime()-s.life.twinHeardAt))
+	}
+}
+
+// endGrowth gives a growing gap its end.
 func (l *Life) endGrowth(now event.Millis) {
-	if n := len(l.state.Unheard); n >= leastVoters || n == 0 && l.state.GrowsAfterMs == 0 {
+	if len(l.state.Unheard) == 0 && l.state.GrowsAfterMs == 0 {
 		return
 	}
 	if after := l.state.GrowsAfterMs; after != 0 {
@@ -62,9 +109,9 @@ func (l *Life) endGrowth(now event.Millis) {
 }
 
 // declareLost declares the gap, if any, with which this life opens.
-func (l *Life) declareLost(lost gaps.List) {
+func (l *Life) declareLost(lost gaps.List, f Facts) {
 	l.Declare(lost)
-	if len(lost) > 0 && len(l.state.Unheard) >= leastVoters {
+	if len(lost) > 0 && f.Unheard >= leastVoters {
 		l.change(func(s *recoverypb.State) { s.GrowsAfterMs = cmp.Or(s.GrowsAfterMs, lost[0].ThroughMs-1) })
 	}
 }

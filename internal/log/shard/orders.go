@@ -49,7 +49,7 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	case msg.GetCheckGuard():
 		outcome.Done = true
 	case msg.GetDestroyed() != nil:
-		outcome.Done = l.recovery.Acquit(msg.GetDestroyed().Names...)
+		outcome.Done = l.recovery.CallDestroyed(msg.GetDestroyed().Names)
 	case msg.GetAcceptStrayed():
 		l.recovery.AcceptStrayed()
 		outcome.Done = true

@@ -11,7 +11,7 @@ func (s *Shard) checkRival(from actor.Addr, check *shardpb.RivalCheck) {
 	case from.Region != s.env.Self().Region || s.view == nil:
 	case check.Clear:
 		if s.replica != nil && s.leader != nil && check.Lineage == s.group.Lineage() {
-			s.leader.recovery.Acquit(from.Node)
+			s.leader.recovery.HearClear(from.Node)
 		}
 	case !s.awake || s.replica != nil && s.group.Lineage() == check.Lineage:
 		s.env.Send(from, &shardpb.RivalCheck{Lineage: check.Lineage, Clear: true})

@@ -114,13 +114,19 @@ type State struct {
 	// The names of the signals and products under which this log has taken events, and when the last was declared.
 	Numbers    *registerpb.Numbers `protobuf:"bytes,41,opt,name=numbers,proto3" json:"numbers,omitempty"`
 	DeclaredMs int64               `protobuf:"varint,42,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
-	// The nodes that may still run a log which an override has replaced.
+	// The names of the nodes that may still run a log which this one has replaced.
 	Unheard []string `protobuf:"bytes,50,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// Unless zero, a gap has every commit time after this one, because of those nodes; and the same of the twin's log.
 	GrowsAfterMs     int64 `protobuf:"varint,51,opt,name=grows_after_ms,json=growsAfterMs,proto3" json:"grows_after_ms,omitempty"`
 	TwinGrowsAfterMs int64 `protobuf:"varint,52,opt,name=twin_grows_after_ms,json=twinGrowsAfterMs,proto3" json:"twin_grows_after_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The region's nodes. Until the life is admitted and no gap grows, none leaves the list, so it has those of earlier lives too.
+	Nodes *Nodes `protobuf:"bytes,53,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Those of them that an operator has called destroyed meanwhile.
+	Destroyed []string `protobuf:"bytes,54,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
+	// The twin's list, for a life of the twin that has lost it.
+	TwinNodes     *Nodes `protobuf:"bytes,55,opt,name=twin_nodes,json=twinNodes,proto3" json:"twin_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -300,6 +306,81 @@ func (x *State) GetTwinGrowsAfterMs() int64 {
 	return 0
 }
 
+func (x *State) GetNodes() *Nodes {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *State) GetDestroyed() []string {
+	if x != nil {
+		return x.Destroyed
+	}
+	return nil
+}
+
+func (x *State) GetTwinNodes() *Nodes {
+	if x != nil {
+		return x.TwinNodes
+	}
+	return nil
+}
+
+type Nodes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order. Each is NAME@PEER_ADDRESS, or NAME if no plan gave an address.
+	Places []string `protobuf:"bytes,1,rep,name=places,proto3" json:"places,omitempty"`
+	// Never zero.
+	Digest        uint32 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Nodes) Reset() {
+	*x = Nodes{}
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Nodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Nodes) ProtoMessage() {}
+
+func (x *Nodes) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
+func (*Nodes) Descriptor() ([]byte, []int) {
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Nodes) GetPlaces() []string {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Nodes) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Ancestor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for the entries from before the first life, in a log of format 3 or earlier.
@@ -312,7 +393,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[1]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +405,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[1]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +418,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ancestor) GetLife() uint64 {
@@ -367,7 +448,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[2]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +460,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[2]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +473,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Refusal) GetLacksOwnEvents() bool {
@@ -424,7 +505,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[3]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +517,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[3]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +530,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetSucceeds() uint64 {
@@ -487,7 +568,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[4]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +580,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[4]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +593,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetLife() uint64 {
@@ -556,14 +637,20 @@ type Greeting struct {
 	// Left out when the receiver's digest is the same.
 	Gaps []*v1.Gap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// As in State.
-	GrowsAfterMs  int64 `protobuf:"varint,20,opt,name=grows_after_ms,json=growsAfterMs,proto3" json:"grows_after_ms,omitempty"`
+	GrowsAfterMs int64 `protobuf:"varint,20,opt,name=grows_after_ms,json=growsAfterMs,proto3" json:"grows_after_ms,omitempty"`
+	// Left out unless the receiver's twin_nodes_digest is another.
+	Nodes *Nodes `protobuf:"bytes,21,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Zero from a release that keeps no such list.
+	TwinNodesDigest uint32 `protobuf:"fixed32,22,opt,name=twin_nodes_digest,json=twinNodesDigest,proto3" json:"twin_nodes_digest,omitempty"`
+	// Left out once the receiver is known to be admitted.
+	TwinNodes     *Nodes `protobuf:"bytes,23,opt,name=twin_nodes,json=twinNodes,proto3" json:"twin_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[5]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +662,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[5]
+	mi := &file_twinsurge_recovery_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +675,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_recovery_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Greeting) GetLife() uint64 {
@@ -682,11 +769,32 @@ func (x *Greeting) GetGrowsAfterMs() int64 {
 	return 0
 }
 
+func (x *Greeting) GetNodes() *Nodes {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Greeting) GetTwinNodesDigest() uint32 {
+	if x != nil {
+		return x.TwinNodesDigest
+	}
+	return 0
+}
+
+func (x *Greeting) GetTwinNodes() *Nodes {
+	if x != nil {
+		return x.TwinNodes
+	}
+	return nil
+}
+
 var File_twinsurge_recovery_recovery_proto protoreflect.FileDescriptor
 
 const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xbf\x06\n" +
+	"!twinsurge/recovery/recovery.proto\x12\x12twinsurge.recovery\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xc8\a\n" +
 	"\x05State\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x12:\n" +
@@ -716,7 +824,14 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"declaredMs\x12\x18\n" +
 	"\aunheard\x182 \x03(\tR\aunheard\x12$\n" +
 	"\x0egrows_after_ms\x183 \x01(\x03R\fgrowsAfterMs\x12-\n" +
-	"\x13twin_grows_after_ms\x184 \x01(\x03R\x10twinGrowsAfterMs\"5\n" +
+	"\x13twin_grows_after_ms\x184 \x01(\x03R\x10twinGrowsAfterMs\x12/\n" +
+	"\x05nodes\x185 \x01(\v2\x19.twinsurge.recovery.NodesR\x05nodes\x12\x1c\n" +
+	"\tdestroyed\x186 \x03(\tR\tdestroyed\x128\n" +
+	"\n" +
+	"twin_nodes\x187 \x01(\v2\x19.twinsurge.recovery.NodesR\ttwinNodes\"7\n" +
+	"\x05Nodes\x12\x16\n" +
+	"\x06places\x18\x01 \x03(\tR\x06places\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\aR\x06digest\"5\n" +
 	"\bAncestor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"X\n" +
@@ -731,7 +846,7 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\x06Record\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdated\"\xec\x03\n" +
+	"\boutdated\x18\x03 \x01(\bR\boutdated\"\x83\x05\n" +
 	"\bGreeting\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12/\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x19.twinsurge.recovery.StageR\x05stage\x125\n" +
@@ -749,7 +864,11 @@ const file_twinsurge_recovery_recovery_proto_rawDesc = "" +
 	"\vgaps_digest\x18\v \x01(\aR\n" +
 	"gapsDigest\x12%\n" +
 	"\x04gaps\x18\f \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12$\n" +
-	"\x0egrows_after_ms\x18\x14 \x01(\x03R\fgrowsAfterMs*T\n" +
+	"\x0egrows_after_ms\x18\x14 \x01(\x03R\fgrowsAfterMs\x12/\n" +
+	"\x05nodes\x18\x15 \x01(\v2\x19.twinsurge.recovery.NodesR\x05nodes\x12*\n" +
+	"\x11twin_nodes_digest\x18\x16 \x01(\aR\x0ftwinNodesDigest\x128\n" +
+	"\n" +
+	"twin_nodes\x18\x17 \x01(\v2\x19.twinsurge.recovery.NodesR\ttwinNodes*T\n" +
 	"\x05Stage\x12\x11\n" +
 	"\rSTAGE_DORMANT\x10\x00\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\x01\x12\x12\n" +
@@ -769,36 +888,41 @@ func file_twinsurge_recovery_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_recovery_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_recovery_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_twinsurge_recovery_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_twinsurge_recovery_recovery_proto_goTypes = []any{
 	(Stage)(0),                 // 0: twinsurge.recovery.Stage
 	(*State)(nil),              // 1: twinsurge.recovery.State
-	(*Ancestor)(nil),           // 2: twinsurge.recovery.Ancestor
-	(*Refusal)(nil),            // 3: twinsurge.recovery.Refusal
-	(*Request)(nil),            // 4: twinsurge.recovery.Request
-	(*Record)(nil),             // 5: twinsurge.recovery.Record
-	(*Greeting)(nil),           // 6: twinsurge.recovery.Greeting
-	(*v1.Gap)(nil),             // 7: twinsurge.v1.Gap
-	(*registerpb.Numbers)(nil), // 8: twinsurge.register.Numbers
+	(*Nodes)(nil),              // 2: twinsurge.recovery.Nodes
+	(*Ancestor)(nil),           // 3: twinsurge.recovery.Ancestor
+	(*Refusal)(nil),            // 4: twinsurge.recovery.Refusal
+	(*Request)(nil),            // 5: twinsurge.recovery.Request
+	(*Record)(nil),             // 6: twinsurge.recovery.Record
+	(*Greeting)(nil),           // 7: twinsurge.recovery.Greeting
+	(*v1.Gap)(nil),             // 8: twinsurge.v1.Gap
+	(*registerpb.Numbers)(nil), // 9: twinsurge.register.Numbers
 }
 var file_twinsurge_recovery_recovery_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.recovery.State.stage:type_name -> twinsurge.recovery.Stage
-	2,  // 1: twinsurge.recovery.State.ancestors:type_name -> twinsurge.recovery.Ancestor
-	3,  // 2: twinsurge.recovery.State.refusal:type_name -> twinsurge.recovery.Refusal
-	4,  // 3: twinsurge.recovery.State.request:type_name -> twinsurge.recovery.Request
-	5,  // 4: twinsurge.recovery.State.record:type_name -> twinsurge.recovery.Record
-	7,  // 5: twinsurge.recovery.State.gaps:type_name -> twinsurge.v1.Gap
-	8,  // 6: twinsurge.recovery.State.numbers:type_name -> twinsurge.register.Numbers
-	0,  // 7: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
-	3,  // 8: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
-	4,  // 9: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
-	5,  // 10: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
-	7,  // 11: twinsurge.recovery.Greeting.gaps:type_name -> twinsurge.v1.Gap
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 1: twinsurge.recovery.State.ancestors:type_name -> twinsurge.recovery.Ancestor
+	4,  // 2: twinsurge.recovery.State.refusal:type_name -> twinsurge.recovery.Refusal
+	5,  // 3: twinsurge.recovery.State.request:type_name -> twinsurge.recovery.Request
+	6,  // 4: twinsurge.recovery.State.record:type_name -> twinsurge.recovery.Record
+	8,  // 5: twinsurge.recovery.State.gaps:type_name -> twinsurge.v1.Gap
+	9,  // 6: twinsurge.recovery.State.numbers:type_name -> twinsurge.register.Numbers
+	2,  // 7: twinsurge.recovery.State.nodes:type_name -> twinsurge.recovery.Nodes
+	2,  // 8: twinsurge.recovery.State.twin_nodes:type_name -> twinsurge.recovery.Nodes
+	0,  // 9: twinsurge.recovery.Greeting.stage:type_name -> twinsurge.recovery.Stage
+	4,  // 10: twinsurge.recovery.Greeting.refusal:type_name -> twinsurge.recovery.Refusal
+	5,  // 11: twinsurge.recovery.Greeting.request:type_name -> twinsurge.recovery.Request
+	6,  // 12: twinsurge.recovery.Greeting.record:type_name -> twinsurge.recovery.Record
+	8,  // 13: twinsurge.recovery.Greeting.gaps:type_name -> twinsurge.v1.Gap
+	2,  // 14: twinsurge.recovery.Greeting.nodes:type_name -> twinsurge.recovery.Nodes
+	2,  // 15: twinsurge.recovery.Greeting.twin_nodes:type_name -> twinsurge.recovery.Nodes
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_recovery_recovery_proto_init() }
@@ -812,7 +936,7 @@ func file_twinsurge_recovery_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_recovery_recovery_proto_rawDesc), len(file_twinsurge_recovery_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
