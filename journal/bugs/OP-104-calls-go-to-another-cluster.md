@@ -13,3 +13,5 @@
 **Tests.** `TestADeadNodesAddressGoesToAnotherClusterAndThenToTheOtherRegion` and `TestAPlainCallNamesItsClusterAndRegionAlsoThroughTheTwin` in test; those of internal/caller.
 
 **What is left has a marked test.** `TestAStrangerIsNotAdoptedWhileMostAddressesAreSilent`. A caller with no name waits only so long for the other addresses, and then takes the one answer that it has.
+
+**Why no rule mends that.** Take three addresses, of which two are silent and one answers as cluster B. Either the two are B's, in a region that is dead or cut off, or they are A's, and the third has gone to B. The caller has been told nothing else, and sees the same bytes in both cases. Promises 6 and 12 require it to go on in the first, so it goes on in the second. Waiting for most addresses would stop every client that starts in a cut, and still fail if most had gone to B. Only the cluster's name, a token or a certificate tells the two apart, and each does.
