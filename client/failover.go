@@ -158,11 +158,14 @@ func explain(err, last error) error {
 
 // backoff spaces the rounds of one request.
 type backoff struct {
-	since time.Time // when the request last met anything but Unavailable
-	pause time.Duration
+	since    time.Time // when the request last met anything but Unavailable
+	pause    time.Duration
+	turnEnds time.Duration // the value of failing at which the other region comes first
 }
 
-func newBackoff() backoff { return backoff{since: time.Now(), pause: firstBackoff} }
+func newBackoff() backoff {
+	return backoff{since: time.Now(), pause: firstBackoff, turnEnds: twinAfter}
+}
 
 func (b *backoff) failing() time.Duration { return time.Since(b.since) }
 
@@ -176,7 +179,10 @@ func (b *backoff) after(err error) (pause time.Duration, again bool) {
 	b.pause = min(2*b.pause, maxBackoff)
 	if e.Reason != Unavailable { // an overloaded region's twin has the same work to do
 		b.since = time.Now().Add(pause)
+	} else if b.failing() > b.turnEnds { // a slow round must not use up the other region's turn too
+		b.since = time.Now().Add(-b.turnEnds)
 	}
+	b.turnEnds = (b.failing() + pause).Truncate(twinAfter) + twinAfter
 	return pause, true
 }
 

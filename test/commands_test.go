@@ -256,3 +256,13 @@ func TestHelpAndMistakes(t *testing.T) {
 	fails(t, "--addr URL or --dir DIR", "status")
 	fails(t, "no node answers", "status", "--addr", "127.0.0.1:1")
 }
+
+func TestPolicySetTurnsToTheTwinOfARegionWithNoMajority(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	survivor := c.URLs(east)[0]
+	c.waitUntilHealthy() // so that its routes name the twin
+	c.kill(c.names(east)[1:]...)
+	run(t, "policy", "set", "--max", "3", "--addr", survivor, "--timeout", "15s")
+	run(t, "policy", "set", "--max", "2", "--addr", survivor, "--region", west)
+}

@@ -117,3 +117,23 @@ class ErrorTest(unittest.TestCase):
         error.refused = [Error("invalid", "so is this")]
         for again in pickle.loads(pickle.dumps(error)), copy.deepcopy(error):
             self.assertEqual((str(again), repr(vars(again))), (str(error), repr(vars(error))))
+
+
+class TurnTest(unittest.TestCase):
+    def test_a_slow_round_does_not_use_up_the_twins_turn(self):
+        now = 0.0
+
+        def sleep(seconds):
+            nonlocal now
+            now += seconds
+
+        def attempt(failing):
+            if client._regions(failing)[0] == "east":
+                sleep(4)
+                raise Error("unavailable", "no majority")
+
+        with mock.patch("twinsurge._nodes.Node.call", lambda *_, **__: ROUTES):
+            client = Client("http://east")
+            with mock.patch("time.monotonic", lambda: now), mock.patch("time.sleep", sleep):
+                client._retry(attempt)
+        self.assertLess(now, 5)

@@ -439,9 +439,12 @@ class Client:
         pause = 0.02
         while True:
             self._refresh_routes()
+            failing = time.monotonic() - since
             try:
-                return attempt(time.monotonic() - since)
+                return attempt(failing)
             except Error as error:
+                turn_ends = (failing // _TWIN_AFTER + 1) * _TWIN_AFTER
+                since = max(since, time.monotonic() - turn_ends)  # a slow round must not use up the other region's turn too
                 wait = error.retry_after + random.uniform(pause / 2, pause)
                 if not worth_retrying(error) or time.monotonic() + wait > deadline:
                     raise
