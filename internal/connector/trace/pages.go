@@ -15,7 +15,8 @@ import (
 // pageCursor reads one column of a Parquet row group, straight from the pages that the library has decoded.
 type pageCursor struct {
 	parquetColumn
-	pages parquet.Pages
+	pages  parquet.Pages
+	padded *paddedPages // in their place, or nil
 
 	page    parquet.Page
 	left    int                     // of the page's rows
@@ -43,6 +44,9 @@ func readRows(cursors []pageCursor, rows int, into []mapping.Value, width int) (
 }
 
 func (c *pageCursor) turnPage() error {
+	if c.padded != nil {
+		return c.turnPaddedPage()
+	}
 	page, err := c.pages.ReadPage()
 	if err != nil {
 		return err

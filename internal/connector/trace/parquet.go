@@ -111,7 +111,8 @@ func (p *Parquet) Read(group int, grid event.Grid) iter.Seq2[Record, error] {
 		}
 		cursors := make([]pageCursor, len(p.columns))
 		for i, column := range p.columns {
-			cursors[i] = pageCursor{parquetColumn: column, pages: p.file.RowGroups()[group].ColumnChunks()[column.ColumnIndex].Pages()}
+			cursors[i] = pageCursor{parquetColumn: column, pages: p.file.RowGroups()[group].ColumnChunks()[column.ColumnIndex].Pages(),
+				padded: paddedPagesOf(p.file, group, column.ColumnIndex)}
 			defer cursors[i].close()
 		}
 		width := len(p.mapping.Paths())

@@ -3,6 +3,7 @@ package trace
 import (
 	"bytes"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -73,5 +74,23 @@ func TestParquetIsReadByItsTypes(t *testing.T) {
 	}
 	if _, err := openTrips(file[:len(file)/2], parquetMapping); err == nil {
 		t.Error("half a file is opened")
+	}
+}
+
+// fastparquet wrote the files, with times="int96". The second has Snappy, two row groups, small pages, and no time in every seventh row.
+func TestFastparquetsInt96TimesAreRead(t *testing.T) {
+	const settings = "{time: {from: at, format: timestamp}, lat: lat, lng: lng, actor: {from: who}, kind: {always: RIDE_REQUEST}}"
+	for name, want := range map[string]int{"fastparquet-int96": 3, "fastparquet-int96-pages": 60} {
+		p, rows := must(openTrips(must(os.ReadFile("testdata/"+name+".parquet")), settings)), 0
+		for group := range p.Groups() {
+			for record, err := range p.Read(group, event.Grid{Resolution: 9}) {
+				if rows++; (err != nil) != (rows%7 == 0) || err == nil && record.Time != event.Millis(1801420200000+rows-1) {
+					t.Errorf("row %d of %s gives %+v, %v", rows, name, record.Event, err)
+				}
+			}
+		}
+		if rows != want {
+			t.Errorf("%s gives %d rows of %d", name, rows, want)
+		}
 	}
 }
