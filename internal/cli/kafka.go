@@ -46,6 +46,7 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	mappingFlag(cmd, &source.Mapping)
 	flags.StringVar(&source.SchemaFile, "schema", "", "the .avsc or .proto `file` of values that have no schema registry's framing")
 	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")
+	flags.BoolVar(&source.CountMapEntries, "count-map-entries", false, "the producers count a Protobuf map among the nested messages, as Confluent's Python serializer does")
 	flags.StringVar(&source.ReplacesIdentity, "replace-identity", "", "let the --mapping give records other identities than they had under this `scheme`, which the refusal names")
 	flags.StringArrayVar(&source.DistinctFrom, "distinct-from", nil, "state that this topic shares no records with those read under the identity of this `name`, or by \"offsets\"; any that it shares count twice (repeatable)")
 	flags.BoolVar(&source.WithoutTwin, "without-other-region", false, "start a new identity though the other region is cut off; any of the records that it reads under another count twice")

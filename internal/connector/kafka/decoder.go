@@ -24,6 +24,7 @@ type Encoding struct {
 	Registry *sr.Client       // or nil
 	// SchemaFile has the schema of Avro or Protobuf values without framing, and Message names one of Protobuf's.
 	SchemaFile, Message string
+	CountMapEntries     bool // see serde.Selection
 
 	version4 bool // see serde.Selection
 }
@@ -81,7 +82,7 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 			valuePaths[slot] = path
 		}
 	}
-	values := d.selection(valuePaths, wholeValue, e.version4)
+	values := d.selection(valuePaths, wholeValue, e)
 	if e.Mapping == nil {
 		values.JSON = d.JSON()
 	}
@@ -90,14 +91,15 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 	if d.value.plain, err = e.plainValues(values); err != nil {
 		return nil, err
 	}
-	if keys := d.selection(keyPaths, wholeKey, e.version4); wholeKey != nil || keys.Root.Within != nil {
+	if keys := d.selection(keyPaths, wholeKey, e); wholeKey != nil || keys.Root.Within != nil {
 		d.key, err = e.keys(keys)
 	}
 	return d, err
 }
 
-func (d *decoder) selection(paths []string, whole []int, version4 bool) serde.Selection {
-	return serde.Selection{Root: mapping.Field{Slots: whole, Within: mapping.FieldsOf(paths)}, JSON: mapping.NewJSONReader(paths), CheckName: d.CheckName, Version4: version4}
+func (d *decoder) selection(paths []string, whole []int, e Encoding) serde.Selection {
+	return serde.Selection{Root: mapping.Field{Slots: whole, Within: mapping.FieldsOf(paths)}, JSON: mapping.NewJSONReader(paths), CheckName: d.CheckName,
+		Version4: e.version4, CountMapEntries: e.CountMapEntries}
 }
 
 func (e Encoding) registryFor(want serde.Selection) *serde.Registry {

@@ -21,7 +21,7 @@ type messageTree struct {
 
 func treesOf(messages protoreflect.MessageDescriptors, declared func(protoreflect.MessageDescriptor) bool, want Selection) (trees []messageTree) {
 	for i := range messages.Len() {
-		if !want.Version4 && !declared(messages.Get(i)) {
+		if !want.Version4 && !want.CountMapEntries && !declared(messages.Get(i)) {
 			continue
 		}
 		read, err := newMessageReader(messages.Get(i), want)
@@ -33,7 +33,7 @@ func treesOf(messages protoreflect.MessageDescriptors, declared func(protoreflec
 	return trees
 }
 
-var errMessageIndex = errors.New("protobuf: the record's message indexes name no message of its schema")
+var errMessageIndex = errors.New("protobuf: the record's message indexes name no message of its schema; if its serializer counts maps among the nested messages, give --count-map-entries")
 
 // newFileReader reads records that begin with the indexes of their message in the text of a file.
 func newFileReader(file protoreflect.FileDescriptor, text string, want Selection) Reader {

@@ -28,6 +28,8 @@ type Selection struct {
 	Found func(path []string, number int)
 	// Version4 reads Protobuf as that version did: it numbers a map's entry among the messages, and ignores an enum's default.
 	Version4 bool
+	// CountMapEntries numbers a map's entry among the messages though the schema's text lacks it, as some serializers do.
+	CountMapEntries bool
 }
 
 // ReadJSON is the Reader of JSON. The whole value, if that is wanted, may also be a string or a number, as keys are.

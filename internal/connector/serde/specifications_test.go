@@ -61,3 +61,29 @@ func TestATopicThatVersion4BeganKeepsItsProtobuf(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The ProtobufSerializer of confluent-kafka 2.17.0 for Python registered this descriptor for the text, and wrote these records.
+const (
+	pythonsText = `syntax = "proto3"; message E { map<string, string> tags = 1;
+  message A { int32 n = 1; } message B { int32 n = 1; int32 m = 2; } message C { int32 n = 1; } }`
+	pythonsDescriptor = "CgdlLnByb3RvIocBCgFFEhoKBHRhZ3MYASADKAsyDC5FLlRhZ3NFbnRyeRorCglUYWdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARoOCgFBEgkKAW4YASABKAUa" +
+		"GQoBQhIJCgFuGAEgASgFEgkKAW0YAiABKAUaDgoBQxIJCgFuGAEgASgFYgZwcm90bzM="
+)
+
+var pythonsRecords = map[string]string{"E.A": "\x04\x00\x02\x08\x07", "E.B": "\x04\x00\x04\x08\x07\x10\x01", "E.C": "\x04\x00\x06\x08\x07"}
+
+func readPythons(schema, message string, countMapEntries bool) string {
+	want := selecting("n")
+	want.CountMapEntries = countMapEntries
+	return found(must((&closure{names: []string{"s"}, texts: []string{schema}}).reader(sr.TypeProtobuf, want)), "n", []byte(pythonsRecords[message]))
+}
+
+func TestPythonsSerializerIsReadAfterAMap(t *testing.T) {
+	for schema, countMapEntries := range map[string]bool{pythonsDescriptor: false, pythonsText: true} {
+		for message := range pythonsRecords {
+			if got := readPythons(schema, message, countMapEntries); got != "n=7 whole="+message {
+				t.Errorf("%s is read as %s under %s", message, got, schema)
+			}
+		}
+	}
+}
