@@ -21,7 +21,6 @@
 
 ## What is left
 
-- A topic that is made again while no source runs for so long that Kafka expires its trace too gets its `--from` again. The claims need a lasting home: a small map in log 0's register, merged as a union and copied by a rebuild.
 - Nothing checks that a mirror's old connector stopped behind the original's. The guide's first step sees to that.
 - Two topics that version 4 has read stay admitted if one becomes the other's mirror after the upgrade.
 - Two identities from fields that start at the same moment may still both exit.

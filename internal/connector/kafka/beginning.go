@@ -12,6 +12,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 )
@@ -31,10 +34,35 @@ func (s *session) traceGroup() string {
 func (s *session) leaveTrace(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	trace := kadm.Offset{At: -1, LeaderEpoch: noEpoch, Metadata: s.life.topic.String()}
-	if err := s.admin.CommitAllOffsets(ctx, s.traceGroup(), kadm.Offsets{s.DeadLetters: {0: trace}}); err != nil && !s.From.IsZero() {
+	if err := s.commitTrace(ctx); err != nil && !s.From.IsZero() {
 		s.Logger.Warn("can't note that the topic has been read, so --from would apply again if it were made anew in a stop of over --max-age", "error", err)
 	}
+}
+
+// commitTrace asks Kafka to keep the offset for a century, where it would for a week. Only an old form of the request can.
+func (s *session) commitTrace(ctx context.Context) error {
+	const lastWithRetention, century = 4, 100 * 365 * 24 * time.Hour
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(kmsg.OffsetCommit.Int16(), lastWithRetention)
+	kafka, err := newClient(s.Kafka, kgo.MaxVersions(versions))
+	if err != nil {
+		return err
+	}
+	defer kafka.Close()
+	req := kmsg.NewPtrOffsetCommitRequest()
+	req.Group, req.RetentionTimeMillis = s.traceGroup(), century.Milliseconds()
+	req.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: s.DeadLetters,
+		Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1, Metadata: new(s.life.topic.String())}}}}
+	res, err := req.RequestWith(ctx, kafka)
+	if err != nil {
+		return err
+	}
+	for _, topic := range res.Topics {
+		for _, answer := range topic.Partitions {
+			err = cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
+		}
+	}
+	return err
 }
 
 // wasRead returns whether each of readClaims has been made.
