@@ -82,6 +82,17 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			got := c.totalsSoFar(r.cell).FareCents
 			must(t, unless(got == 5, "only version 4's five requests have a fare of a cent, and they add up to %d", got))
 		},
+		"a new topic has copies of a file with fares": func(t *testing.T) {
+			r := begin(t)
+			r.cluster = startCluster(t, "--ranges", "8")
+			r.flags = []string{"--mapping", fileWith(t, "m.yaml", plain+"identity: {id: n, name: fares}")}
+			must(t, daemon(t, old, append(r.flags, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", r.cluster.dir)...).Wait())
+			write(r, 0, 7)
+			source := r.source()
+			r.readBy(7, source)
+			source.caughtUp()
+			must(t, unless(source.value(`records_total\{outcome="identity_reused"`) == 0, "some copies are dead letters"))
+		},
 		"files are repeated half way through the upgrade": func(t *testing.T) {
 			c := startUpgradable(t, old)
 			byPlaces, byFields := begin(t), begin(t)

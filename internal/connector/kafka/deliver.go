@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // maxChecksAtOnce bounds the runs under short names whose duplicates are being checked.
@@ -118,7 +119,14 @@ func (s *session) afterReuse(r run) (again []run, dead []letter) {
 	case r.short:
 		return nil, []letter{{r.records[0], client.IdentityReused, shortNameShared}}
 	case s.decoder.Identity != nil:
+		if other, differs := s.otherContent(r); differs && !r.reread {
+			r.events, r.reread = []event.Event{other}, true
+			return []run{r}, nil
+		}
 		return nil, []letter{{r.records[0], client.IdentityReused, fieldsReused}}
 	}
-	return nil, []letter{{r.records[0], client.IdentityReused, "the cluster has another event for this offset; do all connectors of the topic have the same --mapping?"}}
+	return nil, []letter{{r.records[0], client.IdentityReused, offsetReused}}
 }
+
+const offsetReused = "the cluster has another event for this offset: either connectors of the topic differ in their --mapping, " +
+	"or Kafka was restored from copies of its disks, and this record has not counted"

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // mendedReading marks a stored scheme whose topic version 4 has not read.
@@ -115,4 +117,18 @@ func (s *session) readOtherwise(d *decoded, places []int) {
 			d.shapes[n].events[i], d.shapes[n].errs[i] = c.events[j], c.errs[j]
 		}
 	}
+}
+
+// otherContent returns the event that the other reading makes of a run's one record. A copy may be stored so, under the same name.
+func (s *session) otherContent(r run) (_ event.Event, differs bool) {
+	other := *s.decoder
+	other.Mapping = other.WithOtherContents()
+	for _, d := range []*decoder{&other, s.decoder} { // keepNames may have given the run either
+		for n, c := range d.decode(r.records, s.Cluster.Grid(), true).shapes {
+			if strings.HasSuffix(r.source, d.Shapes[n].Suffix()) && c.errs[0] == nil && c.events[0] != r.events[0] {
+				return c.events[0], true
+			}
+		}
+	}
+	return event.Event{}, false
 }

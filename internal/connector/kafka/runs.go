@@ -21,10 +21,11 @@ type run struct {
 	firstSeq uint64
 	short    bool // the source is a short name
 	stretch
+	reread bool // its one event was refused, and is now that of the other reading
 }
 
 func (r run) part(from, to int) run {
-	return run{r.source, r.firstSeq + uint64(from), r.short, stretch{r.records[from:to], r.events[from:to]}}
+	return run{r.source, r.firstSeq + uint64(from), r.short, stretch{r.records[from:to], r.events[from:to]}, r.reread}
 }
 
 func (r run) only(i int) run { return r.part(i, i+1) }
@@ -127,7 +128,7 @@ func (s *session) appendEpoch(runs []run, b boundary, records []*kgo.Record, c c
 		for to < len(records) && c.errs[to] == nil && records[to].Offset == records[to-1].Offset+1 && b.isShort(records[to]) == short {
 			to++
 		}
-		runs = append(runs, run{sources[short], uint64(records[from].Offset), short, stretch{records[from:to], c.events[from:to]}})
+		runs = append(runs, run{sources[short], uint64(records[from].Offset), short, stretch{records[from:to], c.events[from:to]}, false})
 	}
 	return runs
 }
