@@ -81,8 +81,8 @@ The restore takes back the watermarks of the wrong time, as a rebuild does in [R
 
 **Cost.** Three fields in `Knock`, which an earlier release passes over; one knock between each pair of twin replicas every 5 s, and five a second while they disagree or are cut off, or one is of an earlier release. A region that starts in a cut commits up to 3 s later.
 A region whose clocks are over 3 s behind its logs serves no reads, where it used to give the past as the present. For a single node, see [STATE-12](STATE-12-a-clock-behind-stops-prices.md). A rebuild in place is refused while a log is ahead.
-A sound region that was restarted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
-`TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight`.
+A sound region that was rebooted while its twin was down refuses events if the twin returns with clocks that are behind, until those are right. It used to go on. To its logs that looks just as if they had run ahead themselves:
+`TestARebootedLogRefusesUntilATwinThatIsBehindIsPutRight`.
 After an outage of both regions of over 6 minutes, or a restore, machines that don't vouch for their clocks wait for the first event, or 2.5 minutes. The hold adds a field to `Knock` and one to the status, and nothing on disk.
 A wrong step back of all clocks, or in a cut of one region's, is followed if the senders make it too or are all that late, or if none is sending live and it is shorter than an outage that the nodes came back from. Those runs look just like a correction.
 It stops service until it is undone, and at most for its length. One that stood for 10 minutes always did. A node without a log notes only the events that it can't take, so there a single old one is enough.

@@ -588,20 +588,12 @@ func TestWhatASilentTwinOnceAgreedWithHoldsNoLogBack(t *testing.T) {
 }
 
 // Neither has kept a time that the other agreed with, so nothing shows whose clocks are wrong.
-func TestARestartedLogRefusesUntilATwinThatIsBehindIsPutRight(t *testing.T) {
+func TestARebootedLogRefusesUntilATwinThatIsBehindIsPutRight(t *testing.T) {
 	withASurge(t, 1, func(r *run, g *region) {
-		heal := cutRegions(g, 0)
-		for _, n := range g.twin().nodes {
-			n.Kill()
-		}
-		g.restartWithClocksMoved(0)
-		r.pass(20 * time.Second)
-		g.twin().restartWithClocksMoved(-20 * time.Second)
-		heal()
-		r.pass(timing.Stuck)
+		putRight := g.meetSlowTwinAfter(g.resumeAfterAPowerCut)
 		g.expectProblem("put right the clocks that are wrong")
 		g.expectProblem("may lose events")
-		g.twin().moveClocks(20 * time.Second)
+		putRight()
 		r.expect(20*time.Second, r.unhealthy)
 	})
 }

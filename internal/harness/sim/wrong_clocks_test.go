@@ -16,18 +16,40 @@ func (g *region) expectEventsTaken() {
 	}
 }
 
+// meetSlowTwinAfter restarts a region while its twin is down. The twin returns with its clocks 20 s behind.
+func (g *region) meetSlowTwinAfter(restart func()) (putRight func()) {
+	heal := cutRegions(g, 0)
+	for _, n := range g.twin().nodes {
+		n.Kill()
+	}
+	restart()
+	g.run.pass(20 * time.Second)
+	g.twin().restartWithClocksMoved(-20 * time.Second)
+	heal()
+	g.run.pass(timing.Stuck)
+	return func() { g.twin().moveClocks(20 * time.Second) }
+}
+
+// resumeAfterAPowerCut has 10 s pass that none of the region's machines sees.
+func (g *region) resumeAfterAPowerCut() {
+	for _, n := range g.nodes {
+		n.Reboot()
+		g.run.After(10*time.Second, n.hold())
+	}
+	g.run.pass(20 * time.Second)
+	g.resume(resumeOrder)
+}
+
 func TestARestartedLogTakesEventsBesideATwinThatIsBehind(t *testing.T) {
-	showBug(t, "REC-24", "refuses events", withWildClocks, func(r *run, east, west *region) {
-		heal := cutRegions(east, 0)
-		for _, n := range west.nodes {
-			n.Kill()
-		}
-		east.restartWithClocksMoved(0)
-		r.pass(20 * time.Second)
-		west.restartWithClocksMoved(-20 * time.Second)
-		defer west.moveClocks(20 * time.Second)
-		heal()
-		r.pass(timing.Stuck)
+	scenario(t, 3, withWildClocks, func(_ *run, east, _ *region) {
+		defer east.meetSlowTwinAfter(func() { east.restartWithClocksMoved(0) })()
+		east.expectEventsTaken()
+	})
+}
+
+func TestARebootedLogTakesEventsBesideATwinThatIsBehind(t *testing.T) {
+	showBug(t, "REC-24", "refuses events", withWildClocks, func(_ *run, east, _ *region) {
+		defer east.meetSlowTwinAfter(east.resumeAfterAPowerCut)()
 		east.expectEventsTaken()
 	})
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -9,7 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// A leader bears a slow clock in the twin for as long as it keeps the time that the twin last agreed with. A restart or a pause
+// A leader bears a slow clock in the twin for as long as it keeps the time that the twin last agreed with. A reboot or a pause
 // of its machine loses that time. If the twin's clocks differ, it takes the time back from the log's other replicas.
 // It needs all of them, so it goes by no time that its successor would not.
 
@@ -17,6 +18,12 @@ import (
 type fellowTimes struct {
 	askedAt time.Duration
 	agreed  map[string]event.Millis // less Uptime, by node
+}
+
+// agreedTime returns a time that the twin has agreed with, carried on by Uptime. A replica that has
+// had no agreement since it started goes by the watermark's bound, which is such a time, and is in the log.
+func (s *Shard) agreedTime() event.Millis {
+	return cmp.Or(s.twinClock.agreed, s.boundLessUptime()) + millis(s.env.Uptime())
 }
 
 // askAgreedTime is called while the twin holds the log back.

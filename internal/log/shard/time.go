@@ -121,7 +121,7 @@ func (s *Shard) now() event.Millis { return s.heldUntilShown(s.clocksTime()) }
 // kept one that it agreed with: then its own clocks may be what is wrong.
 func (s *Shard) heldByTwin(own event.Millis) event.Millis {
 	if twin, known := s.twinTime(); known && own > twin+clockSlack {
-		return min(own, max(twin, s.twinClock.agreed+millis(s.env.Uptime())))
+		return min(own, max(twin, s.agreedTime()))
 	}
 	return own
 }
