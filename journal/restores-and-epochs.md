@@ -17,7 +17,6 @@ Only the last was built.
 | **A grant is muted while its zones' terms are ahead** | Chosen. It is one rule in one place, and holds up only prices. |
 
 A first version also had the band gain four a second, so that a stride was paid for in 8 s and not 32. That put it ahead of version 4's restores ([OP-301](bugs/OP-301-going-back-lowers-epochs.md)), and was undone.
-A cluster that was never restored never waits.
 
 A term from `--after` may be years ahead, and must not stop prices. Exempting any large lead would not do: prices would stop on the day that the lead became small.
 So a log records that its terms are *unpaced*, tells its twin, and clears that once the clock has caught up. Until then a restore needs `--after` again, as it always did.
@@ -31,14 +30,29 @@ That alone would let one restart under clocks that are ahead [spoil the next res
 The cost is in prices after a restart of both regions. At first a log that proposed after hearing the other strode over that floor: on loopback, an idle cluster that had been down for 90 s priced 36 s after its start.
 Now it asks for what it could have asked for at the same moment as its twin, which was always a possible run.
 
-Two waits were left on purpose.
-
-| wait | the way out, and why not |
-|---|---|
-| Across machines, an idle cluster waits for its first event, or for as long as it was down | Trusting a kernel that calls its clock synchronised. A time service that is ahead would then spoil the next restore, which it could not at 263c8dce. |
-| Restarts of both regions less than 32 s apart add up: 20 in 90 s cost 9 minutes | Smaller strides over terms that are ahead of the clock, as those were never priced. Under slow clocks they may have been. |
-
+Across machines, an idle cluster [still waits for its first event](bugs/ORD-1301-a-restored-cluster-waits-for-prices.md).
 A region that restarts alone [waits for the clock itself](bugs/ORD-603-one-regions-restart-stops-the-others-prices.md).
+
+## Every cluster is paced
+
+Restarts of both regions less than 32 s apart used to add up. Twenty in 90 s cost a restored cluster 9 minutes without prices, and in any other they left epochs that old disks didn't pass.
+
+| way | outcome |
+|---|---|
+| Pace the lower band too, with the strides as they were | Seven of 69 related simulator tests failed. Prices returned up to 13 s too late, and a takeover under wrong clocks gave none. |
+| Raise the terms by 16 for each second of downtime, and never wait | Not built. An old copy then gets higher terms than a newer one that is put back after it. |
+| Drop the stride in the lower band, without pacing | Not built. Old disks would no longer pass a takeover that came within 17 s of a restart. |
+| **Pace both bands, and drop the stride where no log has run throughout** | Chosen. |
+
+The stride clears terms that only lost entries hold. Under the rule the clock has passed every such term that was priced, and old disks have always needed a right clock.
+So the floor is the clock's term, or one above all that either log knows. The full stride stays after an unclean election, and where terms are unpaced or over 64 s ahead, as under slow clocks.
+A takeover after an outage ends at the clock's term in both bands.
+
+The bound is one term later than it was, since an election and the order's own wait take over 2 s. Without that, half of all takeovers after an outage waited a second for their term's parity, and one test of 412 failed.
+
+The cost falls in the minute after a restart of both regions, when the clock has paid for nothing more. A takeover waits up to 17 s, a rebuild 35 s, and a lone restart that raises the zones 43 s, or 52 if the witness has moved them.
+The order waits, and the prices go on. Only a witness's takeover or a move doesn't wait, and so can mute the log for the rest of its 9 terms, or 2.
+A cluster whose regions have never both been down has small terms, and never waits.
 
 ## The operator's clock
 
@@ -61,4 +75,4 @@ A dormant log opens by an order only once its time has reached the giver's, and 
 | The operator's clock shares the nodes' error, as on a node itself, or a plain call gives no `now_ms` | Every input is then that of a harmless run at the earlier time. `--after` still orders restores. |
 | A resume of old disks, in a cut, after zone terms have risen | [No rule can do it](terms.md#what-no-rule-can-do). |
 | A takeover by `--after` that is lost with its disks | No disk that is left has heard of the term. |
-| [ROW-6](bugs/ROW-6-takeovers-with-wrong-clocks.md): a cluster that was never restored, put back just after quick restarts | [Pacing the lower band too](patches/pace-every-cluster.patch) mends it. But seven of 69 related simulator tests then fail. Prices return up to 13 s too late after an outage of both regions, and a takeover under wrong clocks gives none. |
+| Terms that are over 64 s ahead of the clock in a cluster that was never restored | Only wrong clocks, `--after` or an earlier release put them there. They are unpaced, and go by full strides until the clock has caught up. |

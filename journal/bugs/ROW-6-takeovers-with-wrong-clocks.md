@@ -16,4 +16,6 @@ If an operator resumes it instead, its epochs are in order only with a right clo
 
 **Old disks in a restored cluster** went by counters alone, and now [go by the restores' clock](../restores-and-epochs.md#old-disks-in-a-restored-cluster). The tests are `TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack` and `TestClocksThatSendersContradictPayForNoTerm`.
 
-**Still open:** in a cluster that was never restored, both regions put back just after quick restarts of both. `TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack` is marked, and [the design](../restores-and-epochs.md#what-is-left) says what a fix would cost.
+**Old disks in a cluster that was never restored** stayed lower after quick restarts of both regions, or a takeover just after one. Those add 16 to 64 terms, and the clock one a second.
+Now [every cluster is paced](../restores-and-epochs.md#every-cluster-is-paced), which also has the cost.
+`TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack` and `TestOldDisksPassATakeoverThatCameJustAfterARestartOfBothRegions` fail without that.

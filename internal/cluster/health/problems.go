@@ -219,7 +219,7 @@ func (a *assessment) checkPairing() {
 			fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume %s`", twin, a.Region))
 	}
 	if early, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.EpochWaitMs > 0 }); early != nil {
-		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as their epochs have risen faster than the clock since the restore", named),
+		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as their epochs have risen faster than the clock", named),
 			fmt.Sprintf("wait about %d s", early[0].EpochWaitMs/1000))
 	}
 }

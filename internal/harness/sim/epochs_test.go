@@ -18,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func (r *run) awaitEpoch() lease.Epoch {
@@ -34,15 +35,18 @@ func TestBothRegionsOfARestoredClusterPassTheirEpochsWhenPutBack(t *testing.T) {
 
 func putBothBackAfterRestarts(r *run, east, west *region) {
 	restart := func() lease.Epoch {
-		east.reboot()
-		west.reboot()
-		r.await(r.unhealthy)
+		r.restartBothRegions()
 		return r.awaitEpoch()
 	}
 	putBack := []func(){east.copyDisks(), west.copyDisks()}
 	restart()
 	restart()
 	before := restart()
+	r.putBothBack(putBack)
+	r.wantLater(before, restart())
+}
+
+func (r *run) putBothBack(putBack []func()) {
 	r.prices = r.prices.Restored()
 	r.disorder()
 	for _, g := range r.regions {
@@ -50,7 +54,6 @@ func putBothBackAfterRestarts(r *run, east, west *region) {
 		g.forfeit()
 		putBack[g.id]()
 	}
-	r.wantLater(before, restart())
 }
 
 func TestASecondRestorePassesTheFirstUnderEarlierClocks(t *testing.T) {
@@ -78,8 +81,8 @@ func TestASecondRestorePassesTheEpochsOfQuickRestarts(t *testing.T) {
 			r.pass(4500 * ms)
 		}
 		wait := time.Duration(east.status().GetShards()[0].EpochWaitMs) * ms
-		if owed := 20 * (time.Duration(lease.LifeStride)*zone.TermEvery - 4500*ms); wait > owed+time.Minute {
-			r.fail(fmt.Errorf("prices wait %v, and the restarts account for %v", wait, owed))
+		if wait > timing.Failover {
+			r.fail(fmt.Errorf("prices wait %v for the clock", wait))
 		}
 		r.pass(wait)
 		before := r.awaitEpoch()
@@ -156,9 +159,8 @@ func TestARestoreByVersionFourWouldPassThisVersions(t *testing.T) {
 	})
 }
 
-// Only a restored cluster holds its prices to the clock's pace.
 func TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack(t *testing.T) {
-	showBug(t, "ROW-6", "the zone's term went", fourRanges, putBothBackAfterRestarts)
+	scenario(t, 1, fourRanges, putBothBackAfterRestarts)
 }
 
 func TestRestartsOfOneRegionOfARestoredClusterStopNoPriceOfTheOther(t *testing.T) {
@@ -206,5 +208,65 @@ func TestARestoredClusterPricesSoonAfterItsRegionsStartInTurn(t *testing.T) {
 		if took := r.Elapsed() - started; took > 12*time.Second {
 			r.fail(fmt.Errorf("prices took %v to return", took))
 		}
+	})
+}
+
+func (r *run) restartBothRegions() {
+	for _, g := range r.regions {
+		g.reboot()
+	}
+	r.await(r.unhealthy)
+}
+
+// forbidEpochWaits fails the run if the region's prices wait for the clock in the time to come.
+func (g *region) forbidEpochWaits(while time.Duration) {
+	for at := time.Duration(0); at < while; at += timing.Heartbeat {
+		g.run.After(at, func() {
+			for _, s := range g.shards() {
+				if s.EpochWaitMs > 0 {
+					g.run.fail(fmt.Errorf("the %v's prices wait %d ms for the clock", g.id, s.EpochWaitMs))
+				}
+			}
+		})
+	}
+}
+
+func TestOldDisksPassATakeoverThatCameJustAfterARestartOfBothRegions(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		putBack := []func(){east.copyDisks(), west.copyDisks()}
+		r.restartBothRegions()
+		east.forbidEpochWaits(timing.Gone)
+		restore := losePowerEverywhere(west, 0)
+		east.toldToTakeOver = true
+		r.await(func() error { return east.tryOrder(takeOverOrder) })
+		before := r.awaitEpoch()
+		r.putBothBack(putBack)
+		restore()
+		r.restartBothRegions()
+		r.wantLater(before, r.awaitEpoch())
+	})
+}
+
+func TestARebuildJustAfterARestartOfBothRegionsStopsNoPrice(t *testing.T) {
+	scenario(t, 1, fourRanges, func(r *run, east, west *region) {
+		r.restartBothRegions()
+		east.forbidEpochWaits(time.Minute)
+		r.ledger.LoseRegion(west.id, r.Elapsed())
+		west.wipe()
+		west.restartWithClocksMoved(0)
+		r.expect(time.Minute, r.unhealthy)
+	})
+}
+
+func TestAnIdleRestoredClusterPricesSoonAfterAnOutage(t *testing.T) {
+	showBug(t, "ORD-1301", "ms for the clock", func(s *shape) { fourRanges(s); s.sendEvery = 1000 * time.Hour }, func(r *run, east, _ *region) {
+		east.restoreFrom(east.copyEveryDisk())
+		for _, n := range r.nodes() {
+			n.Reboot()
+			r.After(time.Minute, n.hold())
+		}
+		r.pass(time.Minute + 20*time.Second)
+		east.forbidEpochWaits(time.Second)
+		r.pass(time.Second)
 	})
 }

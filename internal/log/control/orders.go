@@ -113,8 +113,10 @@ func (o *Ownership) Objection(order *shardpb.Order, s Standing) string {
 // Ripe holds a zone back until the twin could price it at once. The twin may not before it has merged
 // this region's last price, so after a cut or an outage nobody would price the zone for a long time.
 func (o *Ownership) Ripe(order *shardpb.Order, s Standing) bool {
-	_, handsOver := order.What.(*shardpb.Order_HandOver)
-	return !handsOver || o.settled(order) || o.level(s) && o.twinCanPrice(s)
+	if _, handsOver := order.What.(*shardpb.Order_HandOver); !handsOver {
+		return !o.orderIsEarly(order, s)
+	}
+	return o.settled(order) || o.level(s) && o.twinCanPrice(s)
 }
 
 // GoesByClock reports whether an order's terms would be taken from the time of day.

@@ -11,19 +11,35 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// Two restores may start from the same bytes, so only the clock orders them. Strides can outrun it. The rule is therefore:
-// no price is given under a zone term until a restore would pass that term. Old disks of a restored cluster go by the same clock, and so pass it too.
+// Two restores, or two starts on a copy of the disks, may begin with the same bytes, so only the clock orders them. Strides can outrun it. The rule is therefore:
+// no price is given under a zone term until those would pass that term.
 // See journal/restores-and-epochs.md.
 //
 // A term that an operator has carried over from wrong clocks may be years ahead. It is unpaced, and the next restore must be given it too.
 
-// lead returns how long it takes until a restore would pass a term. A restore's order first waits for zone.TermEvery.
-func lead(term zone.Term, now event.Millis) time.Duration {
-	next := zone.RestoreTermAt(now + event.Millis(zone.TermEvery.Milliseconds()))
-	if bandIsFull := next == zone.RestoreTermAt(now); bandIsFull || term < next+lease.LifeStride {
-		return 0
+// longestLead is as far as orders and restarts take the terms past right clocks.
+const longestLead = time.Duration(2*lease.LifeStride) * zone.TermEvery
+
+// paidFor returns the term at which disks of any age would begin at a time, in the band of another term.
+func paidFor(band zone.Term, now event.Millis) zone.Term {
+	if band.Restored() {
+		return zone.RestoreTermAt(now) + lease.LifeStride
 	}
-	return time.Duration(term-next-lease.LifeStride+1) * zone.TermEvery
+	return zone.TermAt(now)
+}
+
+// ticks is false if a time lies outside the years that a term's band can count.
+func ticks(band zone.Term, now event.Millis) bool {
+	return paidFor(band, now+ledger.Millis(zone.TermEvery)) > paidFor(band, now)
+}
+
+// lead returns how long it takes until a restore, or old disks, would pass a term.
+// Two terms go by before either opens: it needs an election, and then waits for over zone.TermEvery.
+func lead(term zone.Term, now event.Millis) time.Duration {
+	if paid := paidFor(term, now) + 1; term > paid && ticks(term, now) {
+		return time.Duration(term-paid) * zone.TermEvery
+	}
+	return 0
 }
 
 // EpochWait returns how long after its last entry a log's zones may first be priced.
@@ -33,21 +49,34 @@ func EpochWait(log *ledger.State) time.Duration {
 	if table.Unpaced() {
 		return 0
 	}
-	if leap := log.Leap(); event.Millis(leap.GetToMs()) > table.RestoredAt() {
+	if leap := log.Leap(); table.Top().Restored() && event.Millis(leap.GetToMs()) > table.RestoredAt() {
 		commit = max(commit-event.Millis(leap.ByMs), table.RestoredAt()+commit-event.Millis(leap.ToMs))
 	}
 	return lead(table.TopZoneTerm(), commit)
 }
 
+// early reports whether a raise to a term had better wait for the clock than stop the prices that are being given.
+func (o *Ownership) early(term zone.Term) bool {
+	ahead := lead(term, o.Tip.Closed())
+	return !o.unpaced() && ahead > 0 && ahead <= longestLead
+}
+
 // LifeIsEarly reports whether a new life's terms would stop the prices of a twin that has run throughout, now or as it next takes over.
-// The life then waits for the clock, but not for more than two strides: a longer lead comes of wrong clocks, and has stopped the prices already.
 func (o *Ownership) LifeIsEarly(unclean bool) bool {
 	zonesFollow := o.config.HasWitness || unclean || o.mustRenew() || o.leases.MustRenew()
-	if !zonesFollow || o.twin.outage || o.leases.Unpaced() || o.twin.last.GetUnpaced() {
+	return zonesFollow && !o.twin.outage && o.early(o.nextFloor(0)+lease.BorrowRoom)
+}
+
+// orderIsEarly reports whether a takeover or a rebuild would stop the prices of this region's own zones.
+func (o *Ownership) orderIsEarly(order *shardpb.Order, s Standing) bool {
+	switch top := o.leases.Top(); {
+	case o.afterOutage(s):
 		return false
+	case order.GetTakeOver():
+		return top != o.leases.Forced() && o.early(top+lease.TakeoverStride+1)
+	default:
+		return order.GetRebuildTwin() && o.early(o.nextFloor(0)+lease.RenewalSpread)
 	}
-	ahead := lead(o.nextFloor(0)+lease.BorrowRoom, o.Tip.Closed())
-	return ahead > 0 && ahead <= time.Duration(2*lease.LifeStride)*zone.TermEvery
 }
 
 // hearRequest notes the floor that the twin asks for while both logs are dormant, and this log's top term before it records that.
@@ -58,31 +87,38 @@ func (o *Ownership) hearRequest(g *shardpb.Greeting, s Standing) {
 	}
 }
 
-// sharedFloor returns a floor that would do if both logs had asked at once, or zero if terms have risen by more than the twin's admission.
-// A stride over the twin's floor would hold a restored cluster's prices up for half a minute.
-func (o *Ownership) sharedFloor() zone.Term {
-	if !o.twin.asked.Restored() || max(o.leases.Top(), o.twin.ceiling) > o.twin.asked+lease.RenewalSpread {
-		return 0
+func (o *Ownership) unpaced() bool { return o.leases.Unpaced() || o.twin.last.GetUnpaced() }
+
+// floorAfterOutage returns a new life's floor where no log has run throughout. While the rule holds, the clock has passed every
+// term that was priced, also in entries that are lost. So no stride is needed, and restarts use no more terms than they take seconds.
+func (o *Ownership) floorAfterOutage(e *shardpb.Entry, unclean bool) zone.Term {
+	now, known := event.Millis(e.Closed), o.ceiling()
+	floor := o.clockTerm(e, 0)
+	if unclean || o.unpaced() || !ticks(known, now) || lead(known, now) > longestLead {
+		return max(floor, o.nextFloor(0))
 	}
-	return max(o.twin.asked, max(o.twin.topThen, o.leases.Proposed())+lease.LifeStride)
+	if o.twin.asked != 0 && max(o.leases.Top(), o.twin.ceiling) <= o.twin.asked+lease.RenewalSpread {
+		return max(floor, o.twin.asked, max(o.twin.topThen, o.leases.Proposed())+1) // as if both logs had asked at once
+	}
+	return max(floor, known+1)
 }
 
 // clockTerm returns the least term from which a stride is counted, where no log has run throughout and the disks may be old.
 func (o *Ownership) clockTerm(e *shardpb.Entry, stride zone.Term) zone.Term {
-	if now := event.Millis(e.Closed); o.leases.Top().Restored() {
-		return zone.RestoreTermAt(now) + lease.LifeStride - stride
-	}
-	return zone.TermAt(event.Millis(e.Closed))
+	return max(paidFor(o.leases.Top(), event.Millis(e.Closed)), stride) - stride
 }
 
 // keepPace follows the twin's carried terms, and brings the rule back once the clock has caught up.
 func (o *Ownership) keepPace(e *shardpb.Entry) {
-	const beyondStrides = time.Hour // formats before 5 don't mark a carried term
 	if at := o.twin.last.GetRestoredMs(); at > int64(o.leases.RestoredAt()) {
 		o.change().RestoredMs = at
 	}
-	ahead := lead(max(o.leases.Top(), o.twin.ceiling), event.Millis(e.Closed))
-	if unpaced := ahead > beyondStrides || ahead > 0 && (o.leases.Unpaced() || o.twin.last.GetUnpaced()); unpaced != o.leases.Unpaced() {
+	top, waitedOut := max(o.leases.Top(), o.twin.ceiling), longestLead
+	if top.Restored() {
+		waitedOut = time.Hour // formats before 5 don't mark a carried term
+	}
+	ahead := lead(top, event.Millis(e.Closed))
+	if unpaced := ahead > waitedOut || ahead > 0 && o.unpaced(); unpaced != o.leases.Unpaced() {
 		o.change().Unpaced = new(unpaced)
 	}
 }

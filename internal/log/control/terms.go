@@ -11,7 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 )
 
-// This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone keep epochs in order.
+// This file decides when a log's terms rise; ownership/lease/terms.go has by how much. Counters alone order all that the disks know of.
 // Where no log has run throughout, the disks may be a backup of any age, so a new term is also no lower than the time of day.
 // A restore clears every such term, and pace.go sees that it clears another restore's.
 
@@ -114,18 +114,22 @@ func (o *Ownership) keepTerms(e *shardpb.Entry, s Standing) {
 	o.keepPace(e)
 }
 
+// ceiling returns the highest term that either log is known to have used or proposed.
+func (o *Ownership) ceiling() zone.Term {
+	return max(o.leases.Top(), o.leases.Proposed(), o.twin.ceiling)
+}
+
 // nextFloor returns a term beyond any that either log can have used or proposed.
 func (o *Ownership) nextFloor(after zone.Term) zone.Term {
-	return max(after, o.leases.Top(), o.leases.Proposed(), o.twin.ceiling) + lease.LifeStride
+	return max(after, o.ceiling()) + lease.LifeStride
 }
 
 // NewLifeFloor returns the floor of zone terms that a new life would ask for in an entry.
-func (o *Ownership) NewLifeFloor(e *shardpb.Entry) uint32 {
-	floor := o.nextFloor(0)
+func (o *Ownership) NewLifeFloor(e *shardpb.Entry, unclean bool) uint32 {
 	if o.twin.outage {
-		floor = max(cmp.Or(o.sharedFloor(), floor), o.clockTerm(e, 0))
+		return uint32(o.floorAfterOutage(e, unclean))
 	}
-	return uint32(floor)
+	return uint32(o.nextFloor(0))
 }
 
 // ProposeFloor puts the NewLifeFloor in the entry. The twin may be asked to record the floor once that entry is committed.

@@ -198,7 +198,7 @@ func (l *leader) acceptEvents(e *shardpb.Entry) []ingest.Reply {
 
 // admitLives moves on the handshake of both logs' lives, and the zone terms with it.
 func (l *leader) admitLives(e *shardpb.Entry) {
-	floor := l.ownership.NewLifeFloor(e)
+	floor := l.ownership.NewLifeFloor(e, l.tip.Recovery().GetOverridden())
 	terms := l.recovery.Advance(l.recoveryInputs(), floor)
 	if terms.Recorded {
 		l.ownership.RecordFloor(terms.TwinFloor)
