@@ -247,7 +247,7 @@ func (p *Publisher) enter(id event.Range, r *priced, locked replica.Locked, tenu
 		locked.Windows().Unwatch()
 	}
 	r.schedule.advance(max(tenure.Date(p.now(), p.env.Uptime()), p.read(id, locked), r.foreseen))
-	r.schedule.expire(event.Millis((p.env.Uptime() - r.draftedAt).Milliseconds()))
+	r.schedule.expire(p.env.Uptime())
 }
 
 // draft is one shard's Proposal in the making.

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -38,6 +39,8 @@ type upcoming struct {
 	outgoing board.Quotes
 	checked  look         // the holder's last before the step
 	checkAt  event.Millis // likewise: see priced.checkedAt
+	// overdueAt is the Uptime at which inForceBy has come, counted from the step's own draft.
+	overdueAt time.Duration
 }
 
 // inForceBy returns the time in the log from which it is a fault to give what the step replaces.
@@ -55,10 +58,15 @@ func (s *schedule) advance(to event.Millis) {
 }
 
 // expire brings the committed steps into force once Uptime shows that their dates have come, though a slow clock may have stopped the log's time.
-func (s *schedule) expire(sinceDraft event.Millis) {
-	drafted := s.movingFrom - board.Tick // at the earliest
-	if n := len(s.upcoming); n > 0 && drafted+sinceDraft-timing.Lagging >= s.upcoming[n-1].date {
-		s.advance(s.upcoming[n-1].date)
+func (s *schedule) expire(uptime time.Duration) {
+	var come event.Millis
+	for i := range s.upcoming {
+		if step := &s.upcoming[i]; step.overdueAt <= uptime {
+			come = max(come, step.date)
+		}
+	}
+	if come > s.present {
+		s.advance(come)
 	}
 }
 
@@ -121,6 +129,8 @@ func (r *priced) keepOutgoing(s *board.Step) {
 			step.outgoing = append(step.outgoing, board.Dated{Quote: r.Quote(q.Cell), Receipt: r.Receipt(q.Cell)})
 		}
 	}
+	drafted := r.schedule.movingFrom - board.Tick // at the earliest
+	step.overdueAt = r.draftedAt + span(step.inForceBy()-drafted)
 	r.schedule.upcoming = append(r.schedule.upcoming, step)
 }
 
