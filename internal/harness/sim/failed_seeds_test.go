@@ -3,24 +3,167 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/twinsurge/twinsurge/internal/harness/known"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// A change of timing gives a seed another story, so the open bugs here show by chance.
-func TestStormsThatOnceFailed(t *testing.T) {
-	try := func(seed uint64, symptom string, report func(string, ...any)) {
-		if err := runSeed(t, seed).Err; strings.Contains(fmt.Sprint(err), symptom) {
-			report("seed %d: %.200v", seed, err)
-		} else if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
+// A change of timing gives a seed another story, so those of seeds that failed are scripted here.
+
+func TestAStormThatOnceKeptAReplicaFromRetiring(t *testing.T) {
+	if err := runSeed(t, 41000694).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+func (n *server) fellows() []*server {
+	return slices.DeleteFunc(n.region.present(), func(other *server) bool { return other == n })
+}
+
+// readOften has the judge see each node's count of a cell, at every stage of what happens in d.
+func (g *region) readOften(cell event.Cell, d time.Duration) {
+	r := g.run
+	for end := r.Elapsed() + d; r.Elapsed() < end; r.pass(10 * ms) {
+		for _, n := range g.present() {
+			n.do(func() { r.readCell(n, cell, r.Now().Second()+1) })
 		}
 	}
-	try(41000694, "not settled", t.Errorf)
-	try(261000113, "lost: the total", known.ByChance(t, "LOG-706").Errorf)
-	try(1041002258, "not in force at its last read", known.ByChance(t, "PRICE-704").Errorf)
-	try(41005754, "command never finished", known.ByChance(t, "ORD-701").Errorf)
+}
+
+// The leader applies what its followers have saved. What its own disk has is still owed.
+func TestAnOverrideDeclaresWhatALeaderAppliedWhileItsDiskHung(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		leader, heal := east.leader(), cutRegions(east, 0)
+		abandoned, emptied := leader.fellows()[0], leader.fellows()[1]
+		saved := r.crowdOf(3, east, cells[0], event.TripCompleted, r.Now())
+		r.pass(time.Second)
+		leader.Disk.Hang(time.Second)
+		unsaved := r.crowdOf(3, east, cells[0], event.TripCompleted, r.Now())
+		r.pass(500 * ms)
+		east.noteCopied()
+		if east.copied < saved[0].Commit() || unsaved[0].Commit() == 0 {
+			r.fail(fmt.Errorf("the acks are at %d and %d, and all is copied up to %d", saved[0].Commit(), unsaved[0].Commit(), east.copied))
+		}
+		leader.Kill()
+		abandoned.Kill()
+		emptied.restore(diskCopy{})
+		east.forfeitUncopied()
+		abandoned.givenUp = true
+		leader.start()
+		emptied.start()
+		release()
+		heal()
+		east.readOften(cells[0], 40*time.Second)
+		abandoned.givenUp = false
+		abandoned.start()
+	})
+}
+
+// Such a log lets nobody publish, so neither order could end.
+func TestARegionThatRanAheadRefusesATakeoverAndAResume(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.wildClocks = true }, func(r *run, east, west *region) {
+		heal := cutRegions(east, 0)
+		r.pass(10 * time.Second)
+		for _, n := range east.nodes {
+			n.ClockError += time.Hour
+		}
+		r.await(func() error {
+			if east.closed()-r.Now() < 60_000 {
+				return errors.New("the log has not followed its clocks")
+			}
+			return nil
+		})
+		for _, n := range east.nodes {
+			n.ClockError -= time.Hour
+		}
+		east.spared = true
+		r.pass(10 * time.Second)
+		var refusals []error
+		east.order(resumeOrder, func(err error) { refusals = append(refusals, err) })
+		takeOver(west, 0)
+		east.order(takeOverOrder, func(err error) { refusals = append(refusals, err) })
+		r.pass(2 * orderTimeout)
+		if strings.Count(fmt.Sprint(refusals), "time is ahead of the clocks") != 2 {
+			r.fail(fmt.Errorf("the orders ended with %v", refusals))
+		}
+		east.spared = false
+		heal()
+	})
+}
+
+// The twin's watermark has passed the ack, and yet shows nothing of it, since a duplicate is not shipped.
+// The log is admitted before it has merged the twin's event again.
+func TestADuplicateThatAnOverrideLostLiesInItsGap(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.far, s.tuning.TrimSlack = 200*ms, time.Hour }, func(r *run, east, west *region) {
+		cells, release := west.holdStill()
+		defer release()
+		leader := east.leader()
+		stale, emptied := leader.fellows()[0], leader.fellows()[1]
+		if stale.Name == east.replicasOf(cells[0])[0] { // a new holder's claim would cross, and the twin would refuse the log
+			stale, emptied = emptied, stale
+		}
+		stale.Kill()
+		r.pass(time.Second)
+		s := &source{name: "both", routed: true}
+		s.facts = append(s.facts, r.ledger.Add(event.Event{Time: r.Now(), Cell: cells[0], Kind: event.TripCompleted}))
+		for _, g := range []*region{west, east} {
+			r.send(s, 0, 1, g.id)
+			west.readOften(cells[0], time.Second)
+		}
+		leader.Kill()
+		emptied.restore(diskCopy{})
+		east.forfeit()
+		leader.givenUp = true
+		stale.start()
+		emptied.start()
+		east.readOften(cells[0], 40*time.Second)
+		if _, _, err := r.ledger.Check(); err == nil && r.ledger.Excuses["duplicate_in_gap"] == 0 {
+			r.fail(errors.New("no read was excused"))
+		}
+		leader.givenUp = false
+		leader.start()
+	})
+}
+
+// Two nodes of three stay down for longer than the limit, after the storm has ended.
+func TestRecoveryIsTimedFromTheEndOfAnOutageThatStopsALog(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.replaceAfter = recoverWithin }, func(r *run, east, _ *region) {
+		for _, n := range east.nodes[:2] {
+			n.Kill()
+			east.endOutageLate(n.hold())
+		}
+	})
+}
+
+// An override goes on alone, and can't open on one disk. The other two have gone on too, in a cut, and now need the first for an election.
+// The storm's bad disk is on neither side.
+func TestTheOperatorEmptiesANodeThatHasOneOfTheTwoHistories(t *testing.T) {
+	scenario(t, 1, calmRegions(4, 1), func(r *run, east, _ *region) {
+		cells, release := east.holdStill()
+		replicas := slices.Clone(east.plan.Shards[0].Nodes)
+		lone, heal := east.find(replicas[0]), cutRegions(east, 0)
+		startOthers := lone.goOnAlone()
+		r.pass(5 * time.Second)
+		lone.Kill()
+		startOthers()
+		r.pass(5 * time.Second)
+		r.crowdOf(3, east, cells[0], event.TripCompleted, r.Now())
+		r.pass(3 * time.Second)
+		for _, name := range replicas[1:] {
+			east.find(name).Reboot()
+		}
+		startOthers = lone.goOnAlone()
+		lone.start()
+		r.pass(5 * time.Second)
+		startOthers()
+		heal()
+		east.bad = east.nodes[slices.IndexFunc(east.nodes, func(n *server) bool { return !slices.Contains(replicas, n.Name) })]
+		release()
+	})
 }

@@ -19,9 +19,19 @@ func kill(g *region, _ time.Duration) func() {
 
 // stayDown keeps a node down until the logs have stopped waiting for its checkpoints, and for d more.
 func stayDown(g *region, _ time.Duration) func() {
-	s, release := &g.run.shape, kill(g, 0)
-	return func() { g.run.After(s.replaceAfter+3*s.checkpointEvery+s.tuning.TrimSlack, release) }
+	release := kill(g, 0)
+	return func() { g.endOutageLate(release) }
 }
+
+func (g *region) endOutageLate(release func()) {
+	r := g.run
+	d := r.shape.replaceAfter + 3*r.shape.checkpointEvery + r.shape.tuning.TrimSlack
+	g.outageUntil = r.Elapsed() + d
+	r.After(d, release)
+}
+
+// stoppedByOutage reports whether a log has no leader while stayDown is still in force.
+func (g *region) stoppedByOutage() bool { return g.run.Elapsed() < g.outageUntil && !g.led() }
 
 // noteLeftBehind counts the nodes that a log is trimmed past while they are down and not replaced, and their returns.
 func (g *region) noteLeftBehind() {

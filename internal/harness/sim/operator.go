@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,6 +26,8 @@ const (
 	orderTimeout = 2 * time.Second
 	// abandonLasts outlasts the time for which a log heeds an operator's override.
 	abandonLasts = 45 * time.Second
+	// patience is how long the operator waits for the time of logs that ran ahead.
+	patience = recoverWithin * 2 / 3
 )
 
 // attend does what status asks of an operator, and no more.
@@ -125,7 +128,7 @@ func (g *region) attendHistories() {
 		g.oneHistoryAt = r.Elapsed()
 	} else if r.excuses.Grant("empty_one_history", r.Elapsed()-g.oneHistoryAt > abandonLasts && g.spoil() != nil) {
 		r.Reached["one of two histories is emptied"]++
-		n := cmp.Or(g.outsider(), g.bad)
+		n := cmp.Or(g.outsider(), g.loneLater(), g.bad)
 		n.restore(diskCopy{})
 		n.start()
 	}
@@ -136,6 +139,16 @@ func (g *region) outsider() *server {
 	for _, s := range g.status().GetShards() {
 		if s.Role == "leader" && s.Dormant == "" && len(s.EarlierHistoryOn) == 1 && !slices.Contains(s.Voters, s.EarlierHistoryOn[0]) {
 			return g.find(s.EarlierHistoryOn[0])
+		}
+	}
+	return nil
+}
+
+// loneLater returns the one node that status shows with a later history, if the bad disk is on neither side, or nil.
+func (g *region) loneLater() *server {
+	for _, s := range g.status().GetShards() {
+		if len(s.LaterHistoryOn) == 1 && !slices.Contains(s.EarlierHistoryOn, g.bad.Name) {
+			return g.find(s.LaterHistoryOn[0])
 		}
 	}
 	return nil
@@ -262,7 +275,8 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 			return
 		}
 		g.order(order, func(err error) {
-			ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid && r.excuses.Grant("order_refused", g.mayHaveLost())
+			ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid && r.excuses.Grant("order_refused", g.mayHaveLost()) ||
+				strings.Contains(err.Error(), shard.TimeAhead) && r.excuses.Grant("order_refused", g.tooFarAhead())
 		})
 		r.After(orderTimeout, try)
 	}
@@ -271,6 +285,11 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 
 // mayHaveLost is false if the region has kept its latest disks, and so has no excuse for refusing an order for good.
 func (g *region) mayHaveLost() bool { return g.forfeited || g.overridden || g.restored }
+
+// tooFarAhead reports whether wrong clocks have carried the logs further past the true time than an operator would wait for.
+func (g *region) tooFarAhead() bool {
+	return g.run.shape.wildClocks && time.Duration(g.closed()-g.run.Now())*ms >= patience
+}
 
 // needsTwin reports whether the region has begun to be rebuilt, or status says of a log that no order can open it.
 func (g *region) needsTwin() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/operator"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -51,7 +50,7 @@ func (g *region) forfeitUncopied() {
 	g.noteLoss(g.run.ledger.Crossed(g.id))
 }
 
-// noteCopied finds the commit time up to which every log is on all its replicas.
+// noteCopied finds the commit time up to which every log is on the disks of all its replicas.
 func (g *region) noteCopied() {
 	if g.plan == nil || !g.established {
 		return
@@ -59,10 +58,10 @@ func (g *region) noteCopied() {
 	least, replicas := g.closed(), make([]int, len(g.plan.Shards))
 	for _, s := range g.shards() {
 		if int(s.Shard) < len(replicas) && slices.Contains(s.Voters, s.Node) && len(s.Voters) >= plan.Copies && slices.Contains(g.plan.Shards[s.Shard].Nodes, s.Node) {
-			least, replicas[s.Shard] = min(least, event.Millis(s.ClosedMs)), replicas[s.Shard]+1
+			least, replicas[s.Shard] = min(least, g.find(s.Node).Shards[s.Shard].Saved()), replicas[s.Shard]+1
 		}
 	}
-	if slices.EqualFunc(replicas, g.plan.Shards, func(n int, s plan.Shard) bool { return n == len(s.Nodes) }) {
+	if least != 0 && slices.EqualFunc(replicas, g.plan.Shards, func(n int, s plan.Shard) bool { return n == len(s.Nodes) }) {
 		g.copied = least
 	}
 }
@@ -121,7 +120,7 @@ func (g *region) attendClocks() {
 	r, twin := g.run, g.twin()
 	g.ranAhead = g.ranAhead || r.shape.wildClocks && time.Duration(g.closed()-r.Now())*ms > timing.Silence
 	wrong := func(n *server) bool { return n.ClockError.Abs() > r.shape.skew }
-	if !r.shape.wildClocks || g.aheadBy() < recoverWithin*2/3 || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
+	if !r.shape.wildClocks || g.aheadBy() < patience || g.spared || slices.ContainsFunc(r.nodes(), wrong) {
 		return
 	}
 	if twin.closed()-r.Now() > timing.Ahead || !twin.established {

@@ -35,6 +35,8 @@ type region struct {
 
 	toldToTakeOver bool // at some time
 
+	outageUntil time.Duration // see endOutageLate
+
 	incarnation int                             // the times that it has been lost for good
 	established bool                            // it has been paired since it last started from nothing
 	twinPrices  map[event.Cell][]history.Record // the twin's publications that its logs were seen to hold

@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -203,12 +204,15 @@ func (r *run) pass(d time.Duration) {
 	}
 }
 
-// await runs until nothing is amiss.
+// await runs until nothing is amiss. The time for which a fault still keeps a log from having a leader is not that of a recovery.
 func (r *run) await(amiss func() error) {
 	for deadline := r.Elapsed() + recoverWithin; r.err == nil; r.Run(stride) {
 		err := amiss()
 		if err == nil {
 			return
+		}
+		if slices.ContainsFunc(r.regions[:], (*region).stoppedByOutage) {
+			deadline += stride
 		}
 		if r.Elapsed() > deadline {
 			r.describe()

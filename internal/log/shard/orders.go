@@ -16,6 +16,9 @@ import (
 
 const outOfOverrides = "it has been overridden as often as an epoch can count; start the missing nodes, or start the whole region on empty disks and rebuild it"
 
+// TimeAhead is why a log that lets nobody publish refuses a takeover or a resume, which could not end.
+const TimeAhead = "this region's time is ahead of the clocks, so it can give no price; see 'twinsurge status'"
+
 // receiveOrder takes an operator's order on, or says how far it has come. The Dispatcher repeats an order until it is done.
 func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 	outcome := &shardpb.Outcome{Id: msg.Id}
@@ -79,8 +82,11 @@ func (l *leader) objection(order *shardpb.Order) string {
 	if order.GiveUp && l.linked() {
 		return recovery.TwinRuns
 	}
-	if _, rebuilds := order.What.(*shardpb.Order_RebuildTwin); rebuilds && l.aheadBy() > 0 {
-		return "this region's time is ahead of the clocks, and the other would inherit that; see 'twinsurge status'"
+	if recovery.Opens(order) && l.aheadBy() > 0 {
+		if order.GetRebuildTwin() {
+			return "this region's time is ahead of the clocks, and the other would inherit that; see 'twinsurge status'"
+		}
+		return TimeAhead
 	}
 	return cmp.Or(l.recovery.Objection(order, l.linked()), l.ownership.Objection(order, l.standing()))
 }

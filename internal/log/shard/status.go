@@ -17,6 +17,14 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+// Saved returns the commit time up to which this replica's own disk has the log. It must not run beside the actor.
+func (s *Shard) Saved() event.Millis {
+	if s.replica == nil {
+		return 0
+	}
+	return s.history.ClosedAt(s.group.Flushed())
+}
+
 func (s *Shard) publishStatus() {
 	self := s.env.Self()
 	status := &apiv1.ShardStatus{Shard: uint32(self.Shard), Node: self.Node, Role: "joining"}

@@ -69,6 +69,9 @@ type Send struct {
 	unnoticed bool
 	// ahead says that wrong clocks gave the commit time. Only then may it lie past the end of an open-ended gap.
 	ahead bool
+	// duplicates says that the region had some of the facts already, perhaps from its twin, to which it doesn't ship those.
+	duplicates bool
+	lostAt     time.Duration // like voidAt, even if the twin's watermark had passed it
 }
 
 // Read is one answer.
@@ -103,7 +106,7 @@ func (l *Ledger) Add(e event.Event) *Fact {
 
 // Send records an attempt. Until it is answered, the facts may or may not count.
 func (l *Ledger) Send(facts []*Fact, to event.Region, log event.Shard, at time.Duration) *Send {
-	s := &Send{region: to, log: log, at: at, voidAt: never}
+	s := &Send{region: to, log: log, at: at, voidAt: never, lostAt: never}
 	for _, f := range facts {
 		f.sends = append(f.sends, s)
 	}
@@ -115,6 +118,9 @@ func (s *Send) Ack(commit, now event.Millis) {
 	s.commit = commit
 	s.ahead = commit > now+clocksWithin
 }
+
+// FoundDuplicates records that the acknowledgement counted some.
+func (s *Send) FoundDuplicates() { s.duplicates = true }
 
 // Refuse records a promise that this attempt stored nothing.
 func (s *Send) Refuse() { s.refused = true }
@@ -128,6 +134,9 @@ func (l *Ledger) LoseAfter(r event.Region, kept event.Millis, at time.Duration) 
 	l.eachSend(func(s *Send) {
 		if s.region == r && s.commit > max(kept, l.shown[r]) {
 			s.voidAt = min(s.voidAt, at)
+		}
+		if s.region == r && s.commit > kept {
+			s.lostAt = min(s.lostAt, at)
 		}
 	})
 }
@@ -235,7 +244,7 @@ func (l *Ledger) bounds(r *Read) (least, most *recount, measurements []measureme
 		var offered [2]bool
 		for _, s := range f.sends {
 			offered[s.region] = offered[s.region] || s.at <= r.At && !s.refused
-			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, s) && !l.Excuses.Grant("watermark_of_lost_region", r.unknownTo(s))
+			owed = owed || s.commit != 0 && s.commit <= r.Watermarks[s.region] && !l.excuses(r, f, s) && !l.Excuses.Grant("watermark_of_lost_region", r.unknownTo(s))
 		}
 		if f.Kind.Signal() != 0 && (owed || offered != [2]bool{}) {
 			measurements = append(measurements, measurement{f.Event, owed, offered})
@@ -253,11 +262,21 @@ func (l *Ledger) bounds(r *Read) (least, most *recount, measurements []measureme
 }
 
 // excuses reports whether s had been given up by the time of r, and r says so.
-func (l *Ledger) excuses(r *Read, s *Send) bool {
-	return r.At >= s.voidAt && (l.Excuses.Grant("undeclared_loss", s.unnoticed) || l.Excuses.Grant("declared_gap", slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
+func (l *Ledger) excuses(r *Read, f *Fact, s *Send) bool {
+	if r.At >= s.voidAt {
+		return l.Excuses.Grant("undeclared_loss", s.unnoticed) || l.Excuses.Grant("declared_gap", l.inGap(r, s))
+	}
+	// A region that has lost a duplicate of its twin's event owes it again as soon as it has merged the twin that far.
+	unmerged := r.Region == s.region && r.Watermarks[s.region.Twin()] < s.commit+2*clocksWithin
+	toTwin := func(other *Send) bool { return other.region != s.region && other.at <= s.lostAt && !other.refused }
+	return r.At >= s.lostAt && s.duplicates && unmerged && slices.ContainsFunc(f.sends, toTwin) && l.Excuses.Grant("duplicate_in_gap", l.inGap(r, s))
+}
+
+func (l *Ledger) inGap(r *Read, s *Send) bool {
+	return slices.ContainsFunc(r.Gaps, func(gap *apiv1.Gap) bool {
 		beforeEnd := int64(s.commit) <= gap.ThroughMs || gap.OpenEnded && s.ahead && s.voidAt <= l.firstSeen[gapEnd{gap.Region, gap.ThroughMs}]
 		return gap.Region == s.region.String() && gap.AfterMs < int64(s.commit) && beforeEnd
-	})))
+	})
 }
 
 // unknownTo reports whether s went to a later life of r's region, which could not know of r's watermark.
