@@ -167,3 +167,27 @@ func TestTheOperatorEmptiesANodeThatHasOneOfTheTwoHistories(t *testing.T) {
 		release()
 	})
 }
+
+// It used to finish its pass over the files of digests that it had deleted, two at each turn.
+func TestAReplicaWithManyDigestsRetiresAtOnce(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.DedupeBlock, s.vouching = 20*ms, 4, false }, func(r *run, east, _ *region) {
+		east.addNode()
+		r.pass(45 * time.Second)
+		leaving := east.find(east.plan.Shards[0].Nodes[1])
+		leaving.Kill() // so that a pass over all of them begins
+		leaving.start()
+		r.pass(time.Second)
+		r.await(r.unhealthy)
+		east.remove(leaving)
+		holds := func(bytes uint64) func() error {
+			return func() error {
+				if s := leaving.shards(); len(s) > 0 && s[0].DedupeBytes >= bytes {
+					return fmt.Errorf("the replica is still there: %v", s)
+				}
+				return nil
+			}
+		}
+		r.await(holds(1))
+		r.expect(2*time.Second, holds(0))
+	})
+}

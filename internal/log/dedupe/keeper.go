@@ -71,6 +71,9 @@ func (k *Keeper) Tend(t *Table, committed event.Millis, peers []actor.Addr) {
 	if k.busy || k.env.Uptime() < k.restUntil {
 		return
 	}
+	if len(spare) > 0 {
+		k.unread = slices.DeleteFunc(k.unread, func(a *annex) bool { return spare[a.name] })
+	}
 	if len(k.unread) == 0 && k.env.Uptime() >= k.nextPass {
 		k.unread, k.nextPass = stored, k.env.Uptime()+scrubEvery
 	}
