@@ -701,6 +701,29 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/StartOverResponse'
+    /v1/region:take-back:
+        post:
+            tags:
+                - Admin
+            description: |-
+                Has the running logs take the events of the logs that a node has set aside, also those that are past the age limit,
+                 or from before a rebuild or a restore. An event that might count twice is left out.
+            operationId: Admin_TakeBack
+            requestBody:
+                content:
+                    application/json:
+                        schema:
+                            $ref: '#/components/schemas/TakeBackRequest'
+                required: true
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/TakeBackResponse'
     /v1/region:takeover:
         post:
             tags:
@@ -1468,6 +1491,11 @@ components:
                 unread_credentials:
                     type: string
                     description: Why some of its --certs directory is not taken up, if so.
+                set_aside:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/SetAsideLog'
+                    description: As in ShardStatus, for the logs of which it no longer has a replica.
         Policy:
             type: object
             properties:
@@ -2002,7 +2030,7 @@ components:
                     description: Some of the files can't be read.
                 outdated:
                     type: boolean
-                    description: They are from before a rebuild or a restore, and so are not taken.
+                    description: They are from before a rebuild or a restore, and so are taken only by TakeBack.
             description: The files of a log that a replica has given up.
         SetCapRequest:
             type: object
@@ -2490,6 +2518,27 @@ components:
                 guard:
                     type: string
                     description: The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
+        TakeBackRequest:
+            type: object
+            properties:
+                node:
+                    type: string
+                request_id:
+                    type: string
+                    description: A random number, the same in each try. Without it, a try may send files again that were not wholly taken.
+                guard:
+                    type: string
+                    description: From Status. Required.
+        TakeBackResponse:
+            type: object
+            properties:
+                done:
+                    type: boolean
+                    description: If not, the node goes on sending, and the call is to be repeated.
+                untaken:
+                    type: integer
+                    description: How many of its logs were not wholly taken. Status names them.
+                    format: uint32
         TakeOverRequest:
             type: object
             properties:

@@ -12,7 +12,7 @@ A replica that is stranded in another history sets its files aside at once, and 
 
 ## What is left
 
-Events that are too old, or from before a rebuild or a restore, stay in their files. A command to send them needs a replicated record of what it has sent, or a repeat would count them twice. The rule is not yet in models/recovery.
+[`region take-back`](bugs/LOG-18-disks-away-past-the-age-limit.md#the-fix) sends the events that are too old, or from before a rebuild or a restore. It leaves those of a time that the log's bounded outline of identities no longer covers. For those, LOG-18's proof that they can't be told from resends still holds.
 
 ## The first design
 

@@ -230,6 +230,7 @@ func TestSecuredCluster(t *testing.T) {
 			{"/v1/region:start-over", "{}", reader},
 			{"/v1/region:rebuild-twin", "{}", reader},
 			{"/v1/region:abandon", "{}", reader},
+			{"/v1/region:take-back", "{}", reader},
 			{"/debug/pprof/heap", "", reader},
 			{"/debug/pprof/profile", "", reader},
 			{"/v1/routes", "", ""},

@@ -627,8 +627,10 @@ type NodeStatus struct {
 	Streams uint32 `protobuf:"varint,313,opt,name=streams,proto3" json:"streams,omitempty"`
 	// Why some of its --certs directory is not taken up, if so.
 	UnreadCredentials string `protobuf:"bytes,320,opt,name=unread_credentials,json=unreadCredentials,proto3" json:"unread_credentials,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in ShardStatus, for the logs of which it no longer has a replica.
+	SetAside      []*SetAsideLog `protobuf:"bytes,360,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -834,6 +836,13 @@ func (x *NodeStatus) GetUnreadCredentials() string {
 		return x.UnreadCredentials
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetSetAside() []*SetAsideLog {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
 }
 
 // A client that has used up its share of something.
@@ -2694,6 +2703,122 @@ func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
+type TakeBackRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// A random number, the same in each try. Without it, a try may send files again that were not wholly taken.
+	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From Status. Required.
+	Guard         string `protobuf:"bytes,3,opt,name=guard,proto3" json:"guard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBackRequest) Reset() {
+	*x = TakeBackRequest{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBackRequest) ProtoMessage() {}
+
+func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBackRequest.ProtoReflect.Descriptor instead.
+func (*TakeBackRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TakeBackRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TakeBackRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *TakeBackRequest) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
+}
+
+type TakeBackResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not, the node goes on sending, and the call is to be repeated.
+	Done bool `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// How many of its logs were not wholly taken. Status names them.
+	Untaken       uint32 `protobuf:"varint,2,opt,name=untaken,proto3" json:"untaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBackResponse) Reset() {
+	*x = TakeBackResponse{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBackResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBackResponse) ProtoMessage() {}
+
+func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBackResponse.ProtoReflect.Descriptor instead.
+func (*TakeBackResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TakeBackResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *TakeBackResponse) GetUntaken() uint32 {
+	if x != nil {
+		return x.Untaken
+	}
+	return 0
+}
+
 type ScanRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -2708,7 +2833,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2845,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2858,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -2777,7 +2902,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2914,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2927,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -2838,7 +2963,7 @@ type SetAsideLog struct {
 	EventsLeftOut uint64 `protobuf:"varint,4,opt,name=events_left_out,json=eventsLeftOut,proto3" json:"events_left_out,omitempty"`
 	// Some of the files can't be read.
 	Damaged bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// They are from before a rebuild or a restore, and so are not taken.
+	// They are from before a rebuild or a restore, and so are taken only by TakeBack.
 	Outdated      bool `protobuf:"varint,6,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2846,7 +2971,7 @@ type SetAsideLog struct {
 
 func (x *SetAsideLog) Reset() {
 	*x = SetAsideLog{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2983,7 @@ func (x *SetAsideLog) String() string {
 func (*SetAsideLog) ProtoMessage() {}
 
 func (x *SetAsideLog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2996,7 @@ func (x *SetAsideLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideLog.ProtoReflect.Descriptor instead.
 func (*SetAsideLog) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetAsideLog) GetNode() string {
@@ -2929,7 +3054,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3066,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3079,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -3033,7 +3158,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xb9\x06\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xf2\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -3066,7 +3191,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"runDelayMs\x12\x13\n" +
 	"\x04slow\x18\xb8\x02 \x01(\tR\x04slow\x12\x19\n" +
 	"\astreams\x18\xb9\x02 \x01(\rR\astreams\x12.\n" +
-	"\x12unread_credentials\x18\xc0\x02 \x01(\tR\x11unreadCredentialsJ\x04\b\x10\x10\x11\"x\n" +
+	"\x12unread_credentials\x18\xc0\x02 \x01(\tR\x11unreadCredentials\x127\n" +
+	"\tset_aside\x18\xe8\x02 \x03(\v2\x19.twinsurge.v1.SetAsideLogR\bsetAsideJ\x04\b\x10\x10\x11\"x\n" +
 	"\rRefusedClient\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
@@ -3242,7 +3368,15 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\tdestroyed\x18\x05 \x01(\bR\tdestroyed\x12\x14\n" +
 	"\x05guard\x18\x04 \x01(\tR\x05guardJ\x04\b\x03\x10\x04R\n" +
 	"after_term\"%\n" +
-	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"n\n" +
+	"\x17AbandonReplicasResponseJ\x04\b\x01\x10\x02R\x04term\"Z\n" +
+	"\x0fTakeBackRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05guard\x18\x03 \x01(\tR\x05guard\"@\n" +
+	"\x10TakeBackResponse\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
+	"\auntaken\x18\x02 \x01(\rR\auntaken\"n\n" +
 	"\x10ScanRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -3265,7 +3399,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\asending\x18\x03 \x01(\bR\asending\x12&\n" +
 	"\x0fevents_left_out\x18\x04 \x01(\x04R\reventsLeftOut\x12\x18\n" +
 	"\adamaged\x18\x05 \x01(\bR\adamaged\x12\x1a\n" +
-	"\boutdated\x18\x06 \x01(\bR\boutdated2\xc1\t\n" +
+	"\boutdated\x18\x06 \x01(\bR\boutdated2\xad\n" +
+	"\n" +
 	"\x05Admin\x12U\n" +
 	"\tGetStatus\x12\x1e.twinsurge.v1.GetStatusRequest\x1a\x14.twinsurge.v1.Status\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12o\n" +
@@ -3279,7 +3414,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\rResumePricing\x12\".twinsurge.v1.ResumePricingRequest\x1a#.twinsurge.v1.ResumePricingResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/region:resume\x12n\n" +
 	"\tStartOver\x12\x1e.twinsurge.v1.StartOverRequest\x1a\x1f.twinsurge.v1.StartOverResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/region:start-over\x12v\n" +
 	"\vRebuildTwin\x12 .twinsurge.v1.RebuildTwinRequest\x1a!.twinsurge.v1.RebuildTwinResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/region:rebuild-twin\x12}\n" +
-	"\x0fAbandonReplicas\x12$.twinsurge.v1.AbandonReplicasRequest\x1a%.twinsurge.v1.AbandonReplicasResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/region:abandon\x12n\n" +
+	"\x0fAbandonReplicas\x12$.twinsurge.v1.AbandonReplicasRequest\x1a%.twinsurge.v1.AbandonReplicasResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/region:abandon\x12j\n" +
+	"\bTakeBack\x12\x1d.twinsurge.v1.TakeBackRequest\x1a\x1e.twinsurge.v1.TakeBackResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/region:take-back\x12n\n" +
 	"\tScanRange\x12\x1e.twinsurge.v1.ScanRangeRequest\x1a\x1f.twinsurge.v1.ScanRangeResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/ranges/{range}/cellsB-Z+github.com/twinsurge/twinsurge/api/v1;apiv1b\x06proto3"
 
 var (
@@ -3294,7 +3430,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*InitClusterRequest)(nil),      // 0: twinsurge.v1.InitClusterRequest
 	(*InitClusterResponse)(nil),     // 1: twinsurge.v1.InitClusterResponse
@@ -3323,61 +3459,66 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*RebuildTwinResponse)(nil),     // 24: twinsurge.v1.RebuildTwinResponse
 	(*AbandonReplicasRequest)(nil),  // 25: twinsurge.v1.AbandonReplicasRequest
 	(*AbandonReplicasResponse)(nil), // 26: twinsurge.v1.AbandonReplicasResponse
-	(*ScanRangeRequest)(nil),        // 27: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 28: twinsurge.v1.ScanRangeResponse
-	(*SetAsideLog)(nil),             // 29: twinsurge.v1.SetAsideLog
-	nil,                             // 30: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 31: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 32: twinsurge.v1.Watermarks
-	(*Gap)(nil),                     // 33: twinsurge.v1.Gap
-	(*Shards)(nil),                  // 34: twinsurge.v1.Shards
-	(*SignalTotals)(nil),            // 35: twinsurge.v1.SignalTotals
+	(*TakeBackRequest)(nil),         // 27: twinsurge.v1.TakeBackRequest
+	(*TakeBackResponse)(nil),        // 28: twinsurge.v1.TakeBackResponse
+	(*ScanRangeRequest)(nil),        // 29: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 30: twinsurge.v1.ScanRangeResponse
+	(*SetAsideLog)(nil),             // 31: twinsurge.v1.SetAsideLog
+	nil,                             // 32: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 33: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 34: twinsurge.v1.Watermarks
+	(*Gap)(nil),                     // 35: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 36: twinsurge.v1.Shards
+	(*SignalTotals)(nil),            // 37: twinsurge.v1.SignalTotals
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
 	7,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
 	9,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
 	11, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	32, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	30, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	33, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	34, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	32, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	35, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
 	8,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	29, // 8: twinsurge.v1.ShardStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
-	10, // 9: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	33, // 10: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
-	12, // 11: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	32, // 12: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	31, // 13: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	32, // 14: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	34, // 15: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	35, // 16: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
-	4,  // 17: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	0,  // 18: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	2,  // 19: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
-	13, // 20: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	15, // 21: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	17, // 22: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	19, // 23: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	21, // 24: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	23, // 25: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	25, // 26: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	27, // 27: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	5,  // 28: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 29: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	3,  // 30: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
-	14, // 31: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	16, // 32: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	18, // 33: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	20, // 34: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	22, // 35: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	24, // 36: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	26, // 37: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	28, // 38: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	31, // 8: twinsurge.v1.NodeStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
+	31, // 9: twinsurge.v1.ShardStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
+	10, // 10: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	35, // 11: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	12, // 12: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	34, // 13: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	33, // 14: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	34, // 15: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	36, // 16: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	37, // 17: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
+	4,  // 18: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 19: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	2,  // 20: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	13, // 21: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	15, // 22: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	17, // 23: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	19, // 24: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	21, // 25: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	23, // 26: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	25, // 27: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	27, // 28: twinsurge.v1.Admin.TakeBack:input_type -> twinsurge.v1.TakeBackRequest
+	29, // 29: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 30: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 31: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 32: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	14, // 33: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	16, // 34: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	18, // 35: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	20, // 36: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	22, // 37: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	24, // 38: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	26, // 39: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	28, // 40: twinsurge.v1.Admin.TakeBack:output_type -> twinsurge.v1.TakeBackResponse
+	30, // 41: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -3387,14 +3528,14 @@ func file_twinsurge_v1_admin_proto_init() {
 	}
 	file_twinsurge_v1_surge_proto_init()
 	file_twinsurge_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_twinsurge_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,11 @@ To add a node, start it with --join and the address of any node of its region.`,
 		if err != nil {
 			return err
 		}
-		return confirmed(cmd, cluster[region].RemoveNode(ctx, args[0], progressTo(cmd)),
-			"%s is drained. Its process exits by itself, and its data can then be deleted.", args[0])
+		nodes, fate := cluster[region], "and its data can then be deleted"
+		status, _ := nodes.Status(ctx)
+		if files := operator.SetAsideOn(status, args[0]); files != nil {
+			fate = "but keep " + strings.Join(files, " and ") + ", which may have the only copy of some events"
+		}
+		return confirmed(cmd, nodes.RemoveNode(ctx, args[0], progressTo(cmd)), "%s is drained. Its process exits by itself, %s.", args[0], fate)
 	})
 }

@@ -18,7 +18,7 @@ import (
 
 func newRegionCommand() *cobra.Command {
 	return withSubcommands(&cobra.Command{Use: "region", Short: "Go on after the loss of a region, or of part of one"},
-		newTakeoverCommand(), newGiveUpCommand(), newResumeCommand(), newRebuildCommand(), newAbandonCommand())
+		newTakeoverCommand(), newGiveUpCommand(), newResumeCommand(), newRebuildCommand(), newAbandonCommand(), newTakeBackCommand())
 }
 
 const takeoverRisk = `This has %[1]s price every zone of %[2]s, on your word that %[2]s is dead.

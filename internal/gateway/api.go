@@ -37,6 +37,7 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, adminMethods.ByName("StartOver"), security.Admin, admission.Control, plain(g.Admin.StartOver))
 	transport.Serve(p, adminMethods.ByName("RebuildTwin"), security.Admin, admission.Control, plain(g.Admin.RebuildTwin))
 	transport.Serve(p, adminMethods.ByName("AbandonReplicas"), security.Admin, admission.Control, plain(g.Admin.AbandonReplicas))
+	transport.Serve(p, adminMethods.ByName("TakeBack"), security.Admin, admission.Control, plain(g.Admin.TakeBack))
 	transport.Serve(p, adminMethods.ByName("ScanRange"), security.Read, admission.Control, g.scanRange)
 
 	transport.Serve(p, pricingMethods.ByName("SetCap"), security.Admin, admission.Control, plain(g.Pricing.SetCap))

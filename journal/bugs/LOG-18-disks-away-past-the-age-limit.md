@@ -1,6 +1,8 @@
 # LOG-18: events that were only on disks which were away past the age limit are dropped
 
-**Closed: the loss is declared.** Reads, scans and status list the commit times as a gap, before any watermark passes them: see [admission](../lives.md#gaps). It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
+**Fixed by [a command](#the-fix), as far as the log can tell the events from resends.** The text before that section is from when the loss was only declared.
+
+Reads, scans and status list the commit times as a gap, before any watermark passes them: see [admission](../lives.md#gaps). It is what the fixes of [PROM-6](PROM-6-old-disks-acknowledge.md) and [LOG-4](LOG-4-older-history-returns.md) leave.
 
 **How it shows.** A region acknowledges events that don't cross. It then runs on other disks, after a rebuild or on a backup, until those events are older than `--max-age`. For one that was sent late, that can be a minute.
 The first disks return. Their log holds the events, but the twin leaves them out, and the rebuild that status asks for takes them out of the counts.
@@ -26,4 +28,24 @@ The cursor can't wait for disks that may never return. Nor can a sink be given t
 **Tests.** `TestNoWatermarkPassesLostEventsBeforeTheirGapIsDeclared`, `TestWhatDisksHeldThroughALongAbsenceIsDeclaredAndKept` and `TestWhatAbandonedNodesAcknowledgedCountsPastTheAgeLimit` in internal/log/shard,
 and `TestACursorMissesThePricesOfDisksThatReturnOnlyInADeclaredGap` in internal/harness/sim.
 
-**Still open.** Status now names the files, but [no command sends them](../handing-over.md#what-is-left). `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` is marked for a disk that returns after a rebuild.
+## The fix
+
+The proof above holds once the identities are forgotten, and its estimate was of keeping their records. But most of a record is its digests and its batch's bounds, and seqs come in runs.
+So a table now outlines what it forgets (`dedupe.Spent`): 28 bytes for a run of a page's seqs. Snapshots and a rebuild's last seed carry that, in an optional field.
+`region take-back` has a node send its files whatever their age and pairing, and the leader judges each event by the table and then by the outline. What it takes enters both. So one rule covers a repeat, another replica's copy, a sender's resend, and an entry that had crossed unconfirmed.
+
+| option | why not |
+|---|---|
+| The operator's word that nobody resent, and a replicated record of what was sent | The word is usually false: a library resends its last batches unasked, and a log's last entries have often crossed unconfirmed |
+| Outline only the times of declared gaps | A start on a backup declares its gap only when the first disks return |
+| Take such events unasked | It would undo a restore (LOG-701), and an outline has no content to compare |
+
+Three more rules keep an event from counting twice. A leader takes an old event only within 30 s of its twin's log, as a copy in the backlog is in no outline. It forgets nothing until the twin has seen that entry, as both may take a copy at once. And entries that an accepted range may have counted are left out.
+
+A retired replica's courier now goes on, and its node's status names the files. `node remove` names them in place of saying that the data can be deleted.
+
+**Cost.** Up to 4 MB of memory and 3.7 MB of snapshot for each log replica, outside the budget for identities. Each record is read once more as it is forgotten, and 131,072 runs are sorted once in 65,536 or more.
+
+**Tests.** takeback_test.go in internal/log/shard and internal/node, spent_test.go in internal/log/dedupe, and `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed`.
+They were seen to fail without the outline's verdicts, its place in a snapshot or a seed, either rule about the twin, the bound for accepted ranges, and the retired courier.
+On real processes, 400 events of which 40 had crossed and 40 were resent counted 80 before the command, and 400 after each of three runs of it.

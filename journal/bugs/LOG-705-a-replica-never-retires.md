@@ -8,6 +8,6 @@
 
 **Fix.** It waits only while the files are being sent.
 
-**Cost.** Status no longer names the files of a replica that has retired. They stay on its disk, and their events lie in a gap.
+**Cost.** Status did not name the files of a replica that had retired, until [the fix of LOG-18](LOG-18-disks-away-past-the-age-limit.md#the-fix).
 
 **Test.** `TestStormsThatOnceFailed`.

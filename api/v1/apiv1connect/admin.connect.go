@@ -53,6 +53,8 @@ const (
 	AdminRebuildTwinProcedure = "/twinsurge.v1.Admin/RebuildTwin"
 	// AdminAbandonReplicasProcedure is the fully-qualified name of the Admin's AbandonReplicas RPC.
 	AdminAbandonReplicasProcedure = "/twinsurge.v1.Admin/AbandonReplicas"
+	// AdminTakeBackProcedure is the fully-qualified name of the Admin's TakeBack RPC.
+	AdminTakeBackProcedure = "/twinsurge.v1.Admin/TakeBack"
 	// AdminScanRangeProcedure is the fully-qualified name of the Admin's ScanRange RPC.
 	AdminScanRangeProcedure = "/twinsurge.v1.Admin/ScanRange"
 )
@@ -80,6 +82,9 @@ type AdminClient interface {
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
 	// It is refused if one of them answers, or if the other region hears such a log running.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
+	// Has the running logs take the events of the logs that a node has set aside, also those that are past the age limit,
+	// or from before a rebuild or a restore. An event that might count twice is left out.
+	TakeBack(context.Context, *connect.Request[v1.TakeBackRequest]) (*connect.Response[v1.TakeBackResponse], error)
 	// Pages through the totals of every cell of one range.
 	ScanRange(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
@@ -155,6 +160,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("AbandonReplicas")),
 			connect.WithClientOptions(opts...),
 		),
+		takeBack: connect.NewClient[v1.TakeBackRequest, v1.TakeBackResponse](
+			httpClient,
+			baseURL+AdminTakeBackProcedure,
+			connect.WithSchema(adminMethods.ByName("TakeBack")),
+			connect.WithClientOptions(opts...),
+		),
 		scanRange: connect.NewClient[v1.ScanRangeRequest, v1.ScanRangeResponse](
 			httpClient,
 			baseURL+AdminScanRangeProcedure,
@@ -176,6 +187,7 @@ type adminClient struct {
 	startOver       *connect.Client[v1.StartOverRequest, v1.StartOverResponse]
 	rebuildTwin     *connect.Client[v1.RebuildTwinRequest, v1.RebuildTwinResponse]
 	abandonReplicas *connect.Client[v1.AbandonReplicasRequest, v1.AbandonReplicasResponse]
+	takeBack        *connect.Client[v1.TakeBackRequest, v1.TakeBackResponse]
 	scanRange       *connect.Client[v1.ScanRangeRequest, v1.ScanRangeResponse]
 }
 
@@ -229,6 +241,11 @@ func (c *adminClient) AbandonReplicas(ctx context.Context, req *connect.Request[
 	return c.abandonReplicas.CallUnary(ctx, req)
 }
 
+// TakeBack calls twinsurge.v1.Admin.TakeBack.
+func (c *adminClient) TakeBack(ctx context.Context, req *connect.Request[v1.TakeBackRequest]) (*connect.Response[v1.TakeBackResponse], error) {
+	return c.takeBack.CallUnary(ctx, req)
+}
+
 // ScanRange calls twinsurge.v1.Admin.ScanRange.
 func (c *adminClient) ScanRange(ctx context.Context, req *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {
 	return c.scanRange.CallUnary(ctx, req)
@@ -257,6 +274,9 @@ type AdminHandler interface {
 	// Lets waiting logs go on without the named nodes. What only they held is lost.
 	// It is refused if one of them answers, or if the other region hears such a log running.
 	AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error)
+	// Has the running logs take the events of the logs that a node has set aside, also those that are past the age limit,
+	// or from before a rebuild or a restore. An event that might count twice is left out.
+	TakeBack(context.Context, *connect.Request[v1.TakeBackRequest]) (*connect.Response[v1.TakeBackResponse], error)
 	// Pages through the totals of every cell of one range.
 	ScanRange(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error)
 }
@@ -328,6 +348,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("AbandonReplicas")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminTakeBackHandler := connect.NewUnaryHandler(
+		AdminTakeBackProcedure,
+		svc.TakeBack,
+		connect.WithSchema(adminMethods.ByName("TakeBack")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminScanRangeHandler := connect.NewUnaryHandler(
 		AdminScanRangeProcedure,
 		svc.ScanRange,
@@ -356,6 +382,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminRebuildTwinHandler.ServeHTTP(w, r)
 		case AdminAbandonReplicasProcedure:
 			adminAbandonReplicasHandler.ServeHTTP(w, r)
+		case AdminTakeBackProcedure:
+			adminTakeBackHandler.ServeHTTP(w, r)
 		case AdminScanRangeProcedure:
 			adminScanRangeHandler.ServeHTTP(w, r)
 		default:
@@ -405,6 +433,10 @@ func (UnimplementedAdminHandler) RebuildTwin(context.Context, *connect.Request[v
 
 func (UnimplementedAdminHandler) AbandonReplicas(context.Context, *connect.Request[v1.AbandonReplicasRequest]) (*connect.Response[v1.AbandonReplicasResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.AbandonReplicas is not implemented"))
+}
+
+func (UnimplementedAdminHandler) TakeBack(context.Context, *connect.Request[v1.TakeBackRequest]) (*connect.Response[v1.TakeBackResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Admin.TakeBack is not implemented"))
 }
 
 func (UnimplementedAdminHandler) ScanRange(context.Context, *connect.Request[v1.ScanRangeRequest]) (*connect.Response[v1.ScanRangeResponse], error) {

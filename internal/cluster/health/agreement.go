@@ -183,7 +183,7 @@ func (a *assessment) checkLeftOut() {
 	}
 	if events > 0 {
 		a.add(degraded, fmt.Sprintf("%s: up to %d acknowledged events can't be shipped to %s, as they are older than --max-age, and it can't tell whether it has them", named, events, a.Region.Twin()),
-			fmt.Sprintf("after a rebuild of %s, those that weren't resent in time no longer count; the logs that hold them are kept as `log/*/*.astray`", a.Region))
+			fmt.Sprintf("a rebuild of %s keeps their logs as `log/*/*.astray`; status then gives the command that takes them back", a.Region))
 	}
 }
 

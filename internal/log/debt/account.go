@@ -20,6 +20,9 @@ type account struct {
 	files   *files        // nil unless open
 	retryAt time.Duration // set if they could not be read
 	to      [2]delivery   // by region
+
+	order  *shardpb.TakeBack // nil unless an operator has it sent
+	obeyed []uint64          // the IDs of such orders
 }
 
 type delivery struct {
@@ -36,6 +39,8 @@ type delivery struct {
 }
 
 func (a *account) owes() bool { return a.settled == nil || a.settled.LeftOut > 0 || a.damaged() }
+
+func (a *account) untaken() bool { return a.owes() || a.settled.GetOutdated() }
 
 func (a *account) damaged() bool {
 	return a.retryAt != 0 || a.settled != nil && a.settled.Through < a.Last.Index
@@ -102,7 +107,7 @@ func (c *Courier) deliver(a *account, region event.Region) {
 				return
 			}
 			if d.offer, d.offerThrough, d.done = offer, through, offer == nil; offer != nil {
-				offer.Id, offer.Settings = c.env.Rand().Uint64()|1, c.cluster.Fingerprint()
+				offer.Id, offer.Settings, offer.Order = c.env.Rand().Uint64()|1, c.cluster.Fingerprint(), a.order
 			}
 		})
 	case d.taker != "":

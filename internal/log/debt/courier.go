@@ -3,6 +3,7 @@
 // It acts as a sender that resends. Each event goes to the serving leader of the region that accepted it, which drops those
 // that it has. So it needs no election, any number of replicas may send the same events, and no region has to be rebuilt for them.
 // Events that the leader can't tell from ones that it has counted stay in the files, and status names those.
+// On an operator's order they are sent again, and judged by dedupe.Spent too.
 package debt
 
 import (
@@ -103,6 +104,16 @@ func (c *Courier) replaceAccounts(found []*account) {
 	c.accounts = found
 }
 
+// Obey sends again the logs that were not wholly taken, once for each order, and reports whether that is over.
+func (c *Courier) Obey(order *shardpb.TakeBack) (done bool) {
+	for _, a := range c.accounts {
+		if a.settled != nil && a.untaken() && !slices.Contains(a.obeyed, order.Id) {
+			*a = account{Aside: a.Aside, order: order, obeyed: append(a.obeyed, order.Id)}
+		}
+	}
+	return !c.Sending()
+}
+
 // Sending reports whether a log that can be read has yet to be handed over.
 func (c *Courier) Sending() bool {
 	asked, _ := c.log.AsideCounts()
@@ -114,13 +125,13 @@ func (c *Courier) Owes() bool { return c.Sending() || slices.ContainsFunc(c.acco
 
 // Untaken is Owes, and is also true of logs that no leader will take.
 func (c *Courier) Untaken() bool {
-	return c.Owes() || slices.ContainsFunc(c.accounts, func(a *account) bool { return a.settled.GetOutdated() })
+	return c.Sending() || slices.ContainsFunc(c.accounts, (*account).untaken)
 }
 
 // Describe lists the logs that may have such events.
 func (c *Courier) Describe() (list []*apiv1.SetAsideLog) {
 	for _, a := range c.accounts {
-		if a.owes() || a.settled.GetOutdated() {
+		if a.untaken() {
 			list = append(list, &apiv1.SetAsideLog{Node: c.env.Self().Node, Files: a.Pattern(), Sending: a.settled == nil,
 				EventsLeftOut: a.settled.GetLeftOut(), Damaged: a.damaged(), Outdated: a.settled.GetOutdated()})
 		}

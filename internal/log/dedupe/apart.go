@@ -158,7 +158,7 @@ func (v View) digestsFor(asked *block) (found []byte) {
 			wanted[s], pages[key] = append(wanted[s], r.at), true
 		}
 	}
-	for _, b := range v {
+	for _, b := range v.blocks {
 		if b.latest < asked.earliest || asked.latest < b.earliest {
 			continue
 		}

@@ -101,6 +101,7 @@ type Table struct {
 	draft   draft
 	archive archive
 	spared  archive // blocks that have expired from that, and are kept all the same
+	spent   Spent
 	stamp   event.Millis
 	sealAt  int
 	crowded directories
@@ -270,22 +271,23 @@ func (d *draft) addBlock(b *block, after, through event.Millis) {
 // Stretch is some event times, both ends included.
 type Stretch struct{ From, Through event.Millis }
 
-// Forget drops records whose events all happened before horizon, a block at a time.
+// Forget drops records whose events all happened before horizon, a block at a time, and leaves their outline: see Spent.
 // Those that reach into a stretch to spare stay, until it is called with none.
 func (t *Table) Forget(horizon event.Millis, spare ...Stretch) {
 	if len(spare) == 0 && len(t.spared.blocks) > 0 {
 		t.spared, t.crowded = newArchive(), directories{}
 	}
 	for _, b := range t.archive.forget(horizon, t.crowded.drop) {
+		t.spent.add(b)
 		t.keepSpared(b, spare)
 		if len(spare) == 0 {
 			t.unsaved = slices.DeleteFunc(t.unsaved, func(unsaved *block) bool { return unsaved == b })
 		}
 	}
 	if len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
-		if len(spare) > 0 {
-			t.keepSpared(t.draft.block(), spare)
-		}
+		b := t.draft.block()
+		t.spent.add(b)
+		t.keepSpared(b, spare)
 		t.draft.clear()
 		t.crowded = directories{}
 	}

@@ -9,7 +9,10 @@ import (
 )
 
 // View is a table's records at one moment. It may be read from any goroutine.
-type View []*block
+type View struct {
+	blocks []*block
+	Spent  Spent // the records that are no longer in those
+}
 
 // View captures the table, and copies only its draft.
 func (t *Table) View() View {
@@ -17,13 +20,13 @@ func (t *Table) View() View {
 	if t.draft.records > 0 {
 		v = append(v, t.draft.block())
 	}
-	return v
+	return View{v, t.spent}
 }
 
 // Encode writes the records with stamps in (after, through]. Past about limit
 // bytes it stops between two stamps; it returns the stamp that it got to.
 func (v View) Encode(w io.Writer, after, through event.Millis, limit int) (event.Millis, error) {
-	for _, b := range v {
+	for _, b := range v.blocks {
 		if b = b.between(after, through); b == nil {
 			continue
 		}

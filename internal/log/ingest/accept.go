@@ -54,7 +54,7 @@ func (st *Stage) Accept(e *shardpb.Entry, contended ledger.SeqSet) (acks []Reply
 	for spans := 0; st.mayAccept() && st.waiting.bytes > leave && spans < maxSpansPerEntry && identities.Work() < until; {
 		request := st.waiting.pop(st.next())
 		spans += len(request.Spans)
-		if !st.timely(request.Spans, event.Millis(e.Closed)) {
+		if !st.timely(request, event.Millis(e.Closed)) {
 			st.refuse(request, refusal.New(refusal.Unavailable, "the log's time is far from the events' times, so a clock is wrong; resend later"))
 			continue
 		}
@@ -80,16 +80,27 @@ func (st *Stage) isContended(s *event.Span) bool {
 
 // timely decides age on commit time, as forgetting does, so that no event is
 // accepted whose first copy may have been forgotten.
-func (st *Stage) timely(spans []event.Span, commit event.Millis) bool {
-	for i := range spans {
-		if spans[i].Count == 0 {
+func (st *Stage) timely(request *Append, commit event.Millis) bool {
+	for i := range request.Spans {
+		s := &request.Spans[i]
+		if s.Count == 0 {
 			continue // a reservation
 		}
-		if spans[i].Earliest < commit-ledger.Millis(st.Cluster.MaxAge)-ledger.AgeSlack || spans[i].Latest > commit+ledger.Millis(st.Cluster.MaxAhead)+ledger.AgeSlack {
+		tooOld := s.Earliest < ledger.Oldest(st.Cluster, commit) && !(request.Overdue && st.outlined(s, commit))
+		if tooOld || s.Latest > commit+ledger.Millis(st.Cluster.MaxAhead)+ledger.AgeSlack {
 			return false
 		}
 	}
 	return true
+}
+
+// outlined reports whether a span can be judged despite its age. A copy in the twin's backlog is in no outline here, and the twin may have forgotten it.
+func (st *Stage) outlined(s *event.Span, commit event.Millis) bool {
+	known := append(st.Applied.Dedupe().Outlined(), dedupe.Stretch{From: ledger.Oldest(st.Cluster, commit), Through: s.Latest})
+	events, _ := event.DecodeBlock(nil, s.Block)
+	return commit-st.Tip.TwinClosed() < ledger.AgeSlack && !slices.ContainsFunc(events, func(e event.Event) bool {
+		return !slices.ContainsFunc(known, func(times dedupe.Stretch) bool { return times.Has(e.Time) })
+	})
 }
 
 // acceptSpans judges a request's spans until the dedupe table's work reaches until, and returns their weight.
@@ -106,7 +117,7 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 	for ; len(at.left) > 0 && st.Applied.Dedupe().Work() < until; at.left = at.left[1:] {
 		i := at.left[0]
 		known := at.Duplicates
-		st.acceptSpan(e, &request.Spans[i], &q, &at.Reply)
+		st.acceptSpan(e, &request.Spans[i], request.Overdue, &q, &at.Reply)
 		if at.Duplicates > known {
 			if at.DuplicatesBySpan == nil {
 				at.DuplicatesBySpan = make([]uint32, len(request.Spans))
@@ -122,7 +133,7 @@ func (st *Stage) acceptSpans(e *shardpb.Entry, request *Append, until int) (judg
 		if request.begun == nil {
 			slices.SortStableFunc(at.left, func(i, j int) int { return ledger.ComparePages(&request.Spans[i], &request.Spans[j]) })
 		}
-		st.waiting.putBack(&Append{Client: request.Client, Spans: request.Spans, Done: request.Done, begun: at})
+		st.waiting.putBack(&Append{Client: request.Client, Spans: request.Spans, Done: request.Done, Overdue: request.Overdue, begun: at})
 		return judged, nil
 	}
 	// A refusal that asks for a resend comes first, or the sender would give up on events that are fine.
@@ -150,7 +161,7 @@ func (st *Stage) store(e *shardpb.Entry, q *quota, key dedupe.Key, s *event.Span
 	st.budgets.store(e, q, key, s)
 }
 
-func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Reply) {
+func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, overdue bool, q *quota, ack *Reply) {
 	key := dedupe.KeyOf(s.Source, s.FirstSeq)
 	if s.Count == 0 {
 		st.reserve(e, q, key)
@@ -158,7 +169,7 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Repl
 	}
 	overlaps := st.Applied.Dedupe().Overlaps(key, s)
 	barred := !s.Reserved && st.reserved(key, event.Millis(e.Closed))
-	if overlaps == nil && !barred {
+	if overlaps == nil && !barred && !overdue {
 		st.store(e, q, key, s)
 		return
 	}
@@ -175,6 +186,9 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, q *quota, ack *Repl
 		sift = dedupe.SiftAfterClash
 	}
 	verdicts := sift(s.FirstSeq, events, overlaps)
+	if overdue {
+		st.Applied.Dedupe().SiftSpent(key, s.FirstSeq, events, verdicts)
+	}
 	for from, to := range dedupe.Runs(verdicts) {
 		switch first := s.FirstSeq + uint64(from); verdicts[from] {
 		case dedupe.New:

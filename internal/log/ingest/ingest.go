@@ -52,6 +52,8 @@ type Append struct {
 	Client admission.Client // who sent them, by way of whichever node
 	Spans  []event.Span
 	Done   func(Ack, error)
+	// Overdue lets events be of any age for which the log has an outline of its identities.
+	Overdue bool
 
 	begun *progress // only in the leader's own copy of a request that takes more than one entry
 }

@@ -66,6 +66,7 @@ type State struct {
 	takeover         zone.Term
 	youngest         event.Millis
 	leapt            event.Millis
+	overdueAt        event.Millis // see forgetIdentities
 	dedupeBlock      int
 	shelf            *dedupe.Shelf
 }
@@ -187,6 +188,8 @@ func (l *State) Add(key dedupe.Key, s *event.Span, accepted event.Region, stamp 
 	l.youngest = max(l.youngest, s.Latest)
 	if accepted != l.region {
 		l.merged += uint64(s.Count)
+	} else if s.Latest < Oldest(l.cluster, stamp) {
+		l.overdueAt = stamp
 	}
 }
 
@@ -242,8 +245,10 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 		l.leap = e.Leap
 		l.history.add(c, &l.frontier, e)
 	}
-	l.dedupe.Forget(l.Horizon(l.cluster), Spared(l.pairing)...)
-	return notify, l.dedupe.Load(e.Seed.GetRecords())
+	if l.forgetIdentities(); e.Seed == nil {
+		return notify, nil
+	}
+	return notify, l.loadIdentities(e.Seed.Records, e.Seed.Spent, event.Millis(e.Seed.Through))
 }
 
 // forgetEvents leaves no identities, and no history before the frontier.
@@ -254,6 +259,7 @@ func (l *Ledger) forgetEvents() {
 		l.dedupe.SealAt(l.dedupeBlock)
 	}
 	l.holdings = Holdings{}
+	l.overdueAt = 0
 	l.survey = budget.NewSurvey(0, l.cluster.PingLife, l.cluster.MaxAhead)
 	l.history.reset(&l.frontier)
 }

@@ -29,6 +29,8 @@ func (l *Ledger) Snapshot() *shardpb.Ledger {
 
 // WriteSnapshot writes a ledger, and the identities that had been stored by then.
 func WriteSnapshot(w io.Writer, at *shardpb.Ledger, identities dedupe.View) error {
+	at = proto.CloneOf(at)
+	at.Spent = identities.Spent.Encode()
 	head, err := proto.Marshal(at)
 	if err != nil {
 		return err
@@ -42,23 +44,23 @@ func WriteSnapshot(w io.Writer, at *shardpb.Ledger, identities dedupe.View) erro
 
 // Restore implements quorum.State.
 func (l *Ledger) Restore(snapshot []byte) error {
-	identities, err := l.restoreHead(snapshot)
-	if err != nil {
+	identities, spent, err := l.restoreHead(snapshot)
+	if err != nil || len(snapshot) == 0 {
 		return err
 	}
-	return l.dedupe.Load(identities)
+	return l.loadIdentities(identities, spent, max(l.closed, l.seeded))
 }
 
 // restoreHead restores all but the identities, which it returns.
-func (l *Ledger) restoreHead(snapshot []byte) ([]byte, error) {
+func (l *Ledger) restoreHead(snapshot []byte) (identities, spent []byte, _ error) {
 	at := new(shardpb.Ledger)
 	if len(snapshot) > 0 {
 		size, n := binary.Uvarint(snapshot)
 		if n <= 0 || size > uint64(len(snapshot)-n) {
-			return nil, errors.New("malformed snapshot")
+			return nil, nil, errors.New("malformed snapshot")
 		}
 		if err := proto.Unmarshal(snapshot[n:][:size], at); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		snapshot = snapshot[n+int(size):]
 	}
@@ -79,7 +81,7 @@ func (l *Ledger) restoreHead(snapshot []byte) ([]byte, error) {
 	l.twinIdentityBytes = at.TwinIdentityBytes
 	l.makers = at.Makers
 	l.levelUse = at.LevelUse
-	return snapshot, nil
+	return snapshot, at.Spent, nil
 }
 
 // Bare is a Ledger without identities, for making a snapshot of an earlier entry. The identities would take their memory twice.
@@ -87,7 +89,7 @@ type Bare struct{ *Ledger }
 
 // Restore implements quorum.State.
 func (l Bare) Restore(snapshot []byte) error {
-	_, err := l.restoreHead(snapshot)
+	_, _, err := l.restoreHead(snapshot)
 	return err
 }
 

@@ -18,7 +18,7 @@ import (
 type Resend struct {
 	Spans   []event.Span // to be accepted like a sender's
 	LeftOut uint64       // events that the log may lack, and can't take
-	// Outdated says that a rebuild or a restore has come since. To take anything could undo that, or count events twice.
+	// Outdated says that a rebuild or a restore has come since. To take anything could undo that, or count events twice, so that needs an order.
 	Outdated bool
 	Amends   bool // its caps and policies are to be merged
 }
@@ -37,20 +37,27 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 	}
 	sameLog, sameTwin := h.Pairing.GetIncarnation() == own, h.Pairing.GetTwinIncarnation() == twin
 	keptForTwin := h.Pairing.GetTwinForgot() == shardpb.Loss_LOSS_EVENTS
-	if h.Settings != s.settings || !sameTwin || !sameLog && !keptForTwin {
+	outdated := !sameTwin || !sameLog && !keptForTwin
+	if h.Settings != s.settings || outdated && h.Order == nil {
 		return Resend{Outdated: true}, true
 	}
-	r.Amends = h.Register != nil && sameLog && event.Millis(h.Confirmed) > ours.oldest
+	if h.Order != nil {
+		ours.spared = s.Applied.Dedupe().Outlined()
+	}
+	r.Amends = h.Register != nil && sameLog && sameTwin && event.Millis(h.Confirmed) > ours.oldest
 	latest := s.Tip.Closed() + ledger.Millis(s.Cluster.MaxAhead) + ledger.AgeSlack
 	var first int64 // commit time with events left out
 	for _, e := range h.Entries {
 		ours.declaredBy = event.Millis(e.Closed) + timing.Ahead
+		if outdated && h.Numbers == nil { // as in TakeTail
+			ours.declaredBy = min(ours.declaredBy, event.Millis(h.Confirmed)+timing.Ahead)
+		}
 		ours.leftOut = 0
 		if ledger.EachSpan(e.Spans, func(span *event.Span) error {
 			events, err := event.DecodeBlock(nil, span.Block)
 			switch {
 			case err != nil || ledger.IsReservation(span):
-			case span.Latest > latest:
+			case span.Latest > latest || e.Closed <= h.Order.GetCountedThrough():
 				ours.leftOut += uint64(len(events))
 			default:
 				r.Spans = append(r.Spans, ours.resendable(span, events)...)
@@ -64,8 +71,9 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 		had := sameTwin && h.Pairing.TwinForgot != shardpb.Loss_LOSS_EVENTS && (of != s.Region || e.Closed <= h.Confirmed) || of == s.Region && shared(e) && drained()
 		if ours.leftOut > 0 && !had {
 			r.LeftOut += ours.leftOut
-			first = cmp.Or(first, e.Closed)
-			s.GiveUp(first, e.Closed)
+			if first = cmp.Or(first, e.Closed); !outdated { // a rebuild has declared its own gap
+				s.GiveUp(first, e.Closed)
+			}
 		}
 	}
 	return r, true

@@ -83,10 +83,14 @@ func (s *Stage) SeedPage(node string, after event.Millis, twinRegister uint64) *
 	}
 	var records bytes.Buffer
 	through = s.Applied.Archive().PageEnd(after, through, maxSeedBytes/4)
-	through, _ = s.Applied.Dedupe().View().Encode(&records, after, through, maxSeedBytes)
+	identities := s.Applied.Dedupe().View()
+	through, _ = identities.Encode(&records, after, through, maxSeedBytes-identities.Spent.Bytes()/2)
 	page := &shardpb.Shipment{Register: s.Applied.Register().LackedBy(twinRegister),
 		Seed: &shardpb.Seed{After: int64(after), Through: int64(through), Records: records.Bytes(),
 			Clashes: s.Applied.Clashes(), LastClash: s.Applied.LastClash(), Archived: s.Applied.Archive().Between(after, through)}}
+	if page.Seed.Through == s.Applied.Pairing().TwinRebuiltAt {
+		page.Seed.Spent = identities.Spent.Encode()
+	}
 	s.seeding.sent = after
 	s.seeding.sentTo = node
 	s.seeding.due = s.Uptime() + repeatAfter + timing.Crossing(proto.Size(page))

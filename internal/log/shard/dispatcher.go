@@ -27,6 +27,7 @@ type Command struct {
 	Done    func(error)
 	Reply   *registerpb.Reply // set before Done, for an order that is for the register
 	Term    uint32            // set before Done: the highest that a shard has reported
+	Untaken uint32            // set before Done: the sum over the shards
 }
 
 // ErrUnfinished means that a Command ran out of time. It may be given again.
@@ -91,6 +92,9 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 			return
 		}
 		e.Term = max(e.Term, msg.Term)
+		if msg.Done && (!e.done[from.Shard] || e.optional[from.Shard]) {
+			e.Untaken += msg.Untaken
+		}
 		e.answered[from.Shard] = true
 		e.ready[from.Shard] = msg.Ready
 		e.done[from.Shard] = e.done[from.Shard] && !e.optional[from.Shard] || msg.Done
@@ -123,7 +127,11 @@ func (h *Dispatcher) repeat(id uint64) {
 		order.Tentative = slices.Contains(e.answered, false)
 		order.Unready = slices.Contains(e.ready[:s], false) || slices.Contains(e.ready[s+1:], false)
 		order.AgeMs = age.Milliseconds()
-		for _, node := range order.Planned {
+		nodes := order.Planned
+		if what := order.GetTakeBack(); what != nil {
+			nodes = []string{what.Node}
+		}
+		for _, node := range nodes {
 			h.env.Send(h.env.Self().Sibling(actor.Log, event.Shard(s)).At(node), order)
 		}
 	}

@@ -10,6 +10,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
+// takeBack has this node's files sent on an operator's order, and says how far that has come.
+func (s *Shard) takeBack(from actor.Addr, order *shardpb.Order) {
+	outcome := &shardpb.Outcome{Id: order.Id, Done: s.view != nil && !s.awake}
+	if courier := s.anyCourier(); courier != nil {
+		outcome.Done = courier.Obey(order.GetTakeBack())
+		outcome.Untaken = uint32(len(courier.Describe()))
+	}
+	s.env.Send(from, outcome)
+}
+
 // takeHandover stores the events of a log that was set aside, like any resend. A leader that can't do so now says nothing, and is asked again.
 func (l *leader) takeHandover(from actor.Addr, h *shardpb.Handover) {
 	receipt := &shardpb.HandoverReceipt{Id: h.Id}
@@ -32,7 +42,7 @@ func (l *leader) takeHandover(from actor.Addr, h *shardpb.Handover) {
 		l.sendAfter(l.tip.Closed(), from, receipt)
 		return
 	}
-	l.perform(l.ingest.Admit(&Append{Spans: resend.Spans, Done: func(ack Ack, err error) {
+	l.perform(l.ingest.Admit(&Append{Spans: resend.Spans, Overdue: h.Order != nil, Done: func(ack Ack, err error) {
 		if refusal.ReasonOf(err) == refusal.IdentityReused {
 			for _, span := range resend.Spans {
 				receipt.LeftOut += uint64(span.Count)

@@ -12,7 +12,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
@@ -387,8 +386,9 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 		t.Fatal("the replica has given up its log, with no word from an operator")
 	}
 	w.wantLaterHistory(a, "c")
-	if bug := known.Bug(t, "LOG-18"); !a.holds(span("s", 0, 10)) {
-		bug.Errorf("the running log doesn't take the events back")
+	w.Tell(c.addr, &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: &shardpb.TakeBack{Id: 1}}})
+	if w.Run(5 * time.Second); !a.holds(span("s", 0, 10)) {
+		t.Error("the running log doesn't take the events back")
 	}
 }
 

@@ -1759,7 +1759,9 @@ type Seed struct {
 	Clashes   uint64 `protobuf:"varint,4,opt,name=clashes,proto3" json:"clashes,omitempty"`
 	LastClash string `protobuf:"bytes,5,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
 	// The sender's archived caps and policies with those commit times.
-	Archived      []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
+	Archived []*registerpb.Archived `protobuf:"bytes,23,rep,name=archived,proto3" json:"archived,omitempty"`
+	// In the last page: the sender's dedupe.Spent.
+	Spent         []byte `protobuf:"bytes,24,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1832,6 +1834,13 @@ func (x *Seed) GetLastClash() string {
 func (x *Seed) GetArchived() []*registerpb.Archived {
 	if x != nil {
 		return x.Archived
+	}
+	return nil
+}
+
+func (x *Seed) GetSpent() []byte {
+	if x != nil {
+		return x.Spent
 	}
 	return nil
 }
@@ -2306,8 +2315,10 @@ type Ledger struct {
 	TwinIdentityBytes int64         `protobuf:"varint,61,opt,name=twin_identity_bytes,json=twinIdentityBytes,proto3" json:"twin_identity_bytes,omitempty"`
 	Makers            *Makers       `protobuf:"bytes,62,opt,name=makers,proto3" json:"makers,omitempty"`
 	LevelUse          *LevelUse     `protobuf:"bytes,63,opt,name=level_use,json=levelUse,proto3" json:"level_use,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A dedupe.Spent. Without it, nothing is known of the identities that were forgotten.
+	Spent         []byte `protobuf:"bytes,64,opt,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -2494,6 +2505,13 @@ func (x *Ledger) GetLevelUse() *LevelUse {
 	return nil
 }
 
+func (x *Ledger) GetSpent() []byte {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
 // Order is an operator's command to a shard's replicas.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2510,6 +2528,7 @@ type Order struct {
 	//	*Order_AcceptStrayed
 	//	*Order_CheckGuard
 	//	*Order_Destroyed
+	//	*Order_TakeBack
 	//	*Order_Register
 	What isOrder_What `protobuf_oneof:"what"`
 	// Where the sender's plan has the receiving shard's log. The receiver's own may be as old as its disk.
@@ -2670,6 +2689,15 @@ func (x *Order) GetDestroyed() *Abandonment {
 	return nil
 }
 
+func (x *Order) GetTakeBack() *TakeBack {
+	if x != nil {
+		if x, ok := x.What.(*Order_TakeBack); ok {
+			return x.TakeBack
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetRegister() *registerpb.Request {
 	if x != nil {
 		if x, ok := x.What.(*Order_Register); ok {
@@ -2796,6 +2824,11 @@ type Order_Destroyed struct {
 	Destroyed *Abandonment `protobuf:"bytes,40,opt,name=destroyed,proto3,oneof"`
 }
 
+type Order_TakeBack struct {
+	// For one node, whether or not it has a replica.
+	TakeBack *TakeBack `protobuf:"bytes,60,opt,name=take_back,json=takeBack,proto3,oneof"`
+}
+
 type Order_Register struct {
 	// For the shard that keeps the register alone.
 	Register *registerpb.Request `protobuf:"bytes,20,opt,name=register,proto3,oneof"`
@@ -2820,6 +2853,8 @@ func (*Order_AcceptStrayed) isOrder_What() {}
 func (*Order_CheckGuard) isOrder_What() {}
 
 func (*Order_Destroyed) isOrder_What() {}
+
+func (*Order_TakeBack) isOrder_What() {}
 
 func (*Order_Register) isOrder_What() {}
 
@@ -2876,6 +2911,69 @@ func (x *RivalCheck) GetClear() bool {
 	return false
 }
 
+// TakeBack has a node send the logs that it has set aside, whatever their age and their pairing.
+type TakeBack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The same in each try.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Ranges may have counted lost entries up to this commit time, so those are left out.
+	CountedThrough int64 `protobuf:"varint,3,opt,name=counted_through,json=countedThrough,proto3" json:"counted_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TakeBack) Reset() {
+	*x = TakeBack{}
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBack) ProtoMessage() {}
+
+func (x *TakeBack) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBack.ProtoReflect.Descriptor instead.
+func (*TakeBack) Descriptor() ([]byte, []int) {
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TakeBack) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TakeBack) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TakeBack) GetCountedThrough() int64 {
+	if x != nil {
+		return x.CountedThrough
+	}
+	return 0
+}
+
 type Abandonment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -2886,7 +2984,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2996,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[23]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3009,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Abandonment) GetNames() []string {
@@ -2937,7 +3035,9 @@ type Outcome struct {
 	// The highest zone term in the log, or range term for an abandonment, once it has taken the order on.
 	Term uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// The log would carry the order out now, or has begun to.
-	Ready         bool              `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
+	// After take_back: how many logs that are set aside were not wholly taken.
+	Untaken       uint32            `protobuf:"varint,6,opt,name=untaken,proto3" json:"untaken,omitempty"`
 	Reply         *registerpb.Reply `protobuf:"bytes,20,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2945,7 +3045,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3057,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[24]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3070,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -3008,6 +3108,13 @@ func (x *Outcome) GetReady() bool {
 	return false
 }
 
+func (x *Outcome) GetUntaken() uint32 {
+	if x != nil {
+		return x.Untaken
+	}
+	return 0
+}
+
 func (x *Outcome) GetReply() *registerpb.Reply {
 	if x != nil {
 		return x.Reply
@@ -3026,7 +3133,7 @@ type CountQuery struct {
 
 func (x *CountQuery) Reset() {
 	*x = CountQuery{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3145,7 @@ func (x *CountQuery) String() string {
 func (*CountQuery) ProtoMessage() {}
 
 func (x *CountQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[25]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3158,7 @@ func (x *CountQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountQuery.ProtoReflect.Descriptor instead.
 func (*CountQuery) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountQuery) GetReady() bool {
@@ -3080,7 +3187,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3199,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[26]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3212,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardCount) GetOwn() uint32 {
@@ -3164,14 +3271,16 @@ type Handover struct {
 	// How far the twin had taken the log.
 	Confirmed int64 `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// It carries nothing, and asks who would take the rest.
-	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Set if an operator has it sent.
+	Order         *TakeBack `protobuf:"bytes,9,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3292,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[27]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3305,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Handover) GetId() uint64 {
@@ -3255,6 +3364,13 @@ func (x *Handover) GetProbe() bool {
 	return false
 }
 
+func (x *Handover) GetOrder() *TakeBack {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 // The events that one region accepted, in one entry of a log that was set aside.
 type Held struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3269,7 +3385,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3397,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[28]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3410,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Held) GetTerm() uint64 {
@@ -3338,7 +3454,7 @@ type HandoverReceipt struct {
 
 func (x *HandoverReceipt) Reset() {
 	*x = HandoverReceipt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3466,7 @@ func (x *HandoverReceipt) String() string {
 func (*HandoverReceipt) ProtoMessage() {}
 
 func (x *HandoverReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[29]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3479,7 @@ func (x *HandoverReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverReceipt.ProtoReflect.Descriptor instead.
 func (*HandoverReceipt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HandoverReceipt) GetId() uint64 {
@@ -3400,7 +3516,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3528,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[30]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3541,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_shard_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Debt) GetLeftOut() uint64 {
@@ -3461,7 +3577,7 @@ type Makers_Maker struct {
 
 func (x *Makers_Maker) Reset() {
 	*x = Makers_Maker{}
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3589,7 @@ func (x *Makers_Maker) String() string {
 func (*Makers_Maker) ProtoMessage() {}
 
 func (x *Makers_Maker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_shard_shard_proto_msgTypes[31]
+	mi := &file_twinsurge_shard_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3787,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\x1a\n" +
 	"\bsalvaged\x18\n" +
 	" \x01(\bR\bsalvagedJ\x04\b\t\x10\n" +
-	"\"\xc3\x01\n" +
+	"\"\xd9\x01\n" +
 	"\x04Seed\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
@@ -3679,7 +3795,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aclashes\x18\x04 \x01(\x04R\aclashes\x12\x1d\n" +
 	"\n" +
 	"last_clash\x18\x05 \x01(\tR\tlastClash\x128\n" +
-	"\barchived\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\barchived\"\xf1\x02\n" +
+	"\barchived\x18\x17 \x03(\v2\x1c.twinsurge.register.ArchivedR\barchived\x12\x14\n" +
+	"\x05spent\x18\x18 \x01(\fR\x05spent\"\xf1\x02\n" +
 	"\aReceipt\x125\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x19.twinsurge.shard.GreetingR\bgreeting\x12\x16\n" +
 	"\x06merged\x18\x02 \x01(\x03R\x06merged\x12\x1a\n" +
@@ -3722,7 +3839,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
 	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
 	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\x12\x1b\n" +
-	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\"\xbf\a\n" +
+	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\"\xd5\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -3749,7 +3866,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x04leap\x18\xfa\x01 \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\x12.\n" +
 	"\x13twin_identity_bytes\x18= \x01(\x03R\x11twinIdentityBytes\x12/\n" +
 	"\x06makers\x18> \x01(\v2\x17.twinsurge.shard.MakersR\x06makers\x126\n" +
-	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\"\xad\x06\n" +
+	"\tlevel_use\x18? \x01(\v2\x19.twinsurge.shard.LevelUseR\blevelUse\x12\x14\n" +
+	"\x05spent\x18@ \x01(\fR\x05spent\"\xe7\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\thand_over\x18\x02 \x01(\x06H\x00R\bhandOver\x12\x1d\n" +
@@ -3763,7 +3881,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x0eaccept_strayed\x18\x1e \x01(\bH\x00R\racceptStrayed\x12!\n" +
 	"\vcheck_guard\x18\x1f \x01(\bH\x00R\n" +
 	"checkGuard\x12<\n" +
-	"\tdestroyed\x18( \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\tdestroyed\x129\n" +
+	"\tdestroyed\x18( \x01(\v2\x1c.twinsurge.shard.AbandonmentH\x00R\tdestroyed\x128\n" +
+	"\ttake_back\x18< \x01(\v2\x19.twinsurge.shard.TakeBackH\x00R\btakeBack\x129\n" +
 	"\bregister\x18\x14 \x01(\v2\x1b.twinsurge.register.RequestH\x00R\bregister\x12\x18\n" +
 	"\aplanned\x18\a \x03(\tR\aplanned\x12\"\n" +
 	"\n" +
@@ -3782,16 +3901,21 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\n" +
 	"RivalCheck\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x14\n" +
-	"\x05clear\x18\x02 \x01(\bR\x05clear\"F\n" +
+	"\x05clear\x18\x02 \x01(\bR\x05clear\"W\n" +
+	"\bTakeBack\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12'\n" +
+	"\x0fcounted_through\x18\x03 \x01(\x03R\x0ecountedThrough\"F\n" +
 	"\vAbandonment\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
-	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\xa2\x01\n" +
+	"\flost_entries\x18\x02 \x01(\bR\vlostEntries\"\xbc\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\tR\arefused\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\rR\x04term\x12\x14\n" +
-	"\x05ready\x18\x05 \x01(\bR\x05ready\x12/\n" +
+	"\x05ready\x18\x05 \x01(\bR\x05ready\x12\x18\n" +
+	"\auntaken\x18\x06 \x01(\rR\auntaken\x12/\n" +
 	"\x05reply\x18\x14 \x01(\v2\x19.twinsurge.register.ReplyR\x05reply\"\"\n" +
 	"\n" +
 	"CountQuery\x12\x14\n" +
@@ -3804,7 +3928,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x06linked\x18\x04 \x01(\bR\x06linked\x12\x1d\n" +
 	"\n" +
 	"rebuilt_at\x18\x05 \x01(\x03R\trebuiltAt\x12'\n" +
-	"\x0ftwin_superseded\x18\x06 \x01(\bR\x0etwinSuperseded\"\xbf\x02\n" +
+	"\x0ftwin_superseded\x18\x06 \x01(\bR\x0etwinSuperseded\"\xf0\x02\n" +
 	"\bHandover\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\x04R\bsettings\x122\n" +
@@ -3813,7 +3937,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x15.twinsurge.shard.HeldR\aentries\x127\n" +
 	"\bregister\x18\x06 \x01(\v2\x1b.twinsurge.register.RecordsR\bregister\x12\x1c\n" +
 	"\tconfirmed\x18\a \x01(\x03R\tconfirmed\x12\x14\n" +
-	"\x05probe\x18\b \x01(\bR\x05probe\"^\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12/\n" +
+	"\x05order\x18\t \x01(\v2\x19.twinsurge.shard.TakeBackR\x05order\"^\n" +
 	"\x04Held\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -3851,7 +3976,7 @@ func file_twinsurge_shard_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_shard_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_twinsurge_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(Phase)(0),                       // 0: twinsurge.shard.Phase
 	(Loss)(0),                        // 1: twinsurge.shard.Loss
@@ -3878,111 +4003,114 @@ var file_twinsurge_shard_shard_proto_goTypes = []any{
 	(*Ledger)(nil),                   // 22: twinsurge.shard.Ledger
 	(*Order)(nil),                    // 23: twinsurge.shard.Order
 	(*RivalCheck)(nil),               // 24: twinsurge.shard.RivalCheck
-	(*Abandonment)(nil),              // 25: twinsurge.shard.Abandonment
-	(*Outcome)(nil),                  // 26: twinsurge.shard.Outcome
-	(*CountQuery)(nil),               // 27: twinsurge.shard.CountQuery
-	(*ShardCount)(nil),               // 28: twinsurge.shard.ShardCount
-	(*Handover)(nil),                 // 29: twinsurge.shard.Handover
-	(*Held)(nil),                     // 30: twinsurge.shard.Held
-	(*HandoverReceipt)(nil),          // 31: twinsurge.shard.HandoverReceipt
-	(*Debt)(nil),                     // 32: twinsurge.shard.Debt
-	(*Makers_Maker)(nil),             // 33: twinsurge.shard.Makers.Maker
-	(*recoverypb.State)(nil),         // 34: twinsurge.recovery.State
-	(*leasepb.Change)(nil),           // 35: twinsurge.lease.Change
-	(*digestpb.Verdict)(nil),         // 36: twinsurge.digest.Verdict
-	(*leasepb.Step)(nil),             // 37: twinsurge.lease.Step
-	(*registerpb.Records)(nil),       // 38: twinsurge.register.Records
-	(*registerpb.ArchiveChange)(nil), // 39: twinsurge.register.ArchiveChange
-	(*leasepb.Leap)(nil),             // 40: twinsurge.lease.Leap
-	(*feedpb.Floor)(nil),             // 41: twinsurge.feed.Floor
-	(*recoverypb.Greeting)(nil),      // 42: twinsurge.recovery.Greeting
-	(*leasepb.Zones)(nil),            // 43: twinsurge.lease.Zones
-	(*registerpb.Numbers)(nil),       // 44: twinsurge.register.Numbers
-	(*witnesspb.Ask)(nil),            // 45: twinsurge.witness.Ask
-	(*witnesspb.Answer)(nil),         // 46: twinsurge.witness.Answer
-	(*leasepb.Terms)(nil),            // 47: twinsurge.lease.Terms
-	(*registerpb.Archived)(nil),      // 48: twinsurge.register.Archived
-	(*registerpb.Names)(nil),         // 49: twinsurge.register.Names
-	(*digestpb.Samples)(nil),         // 50: twinsurge.digest.Samples
-	(*leasepb.Table)(nil),            // 51: twinsurge.lease.Table
-	(*registerpb.Request)(nil),       // 52: twinsurge.register.Request
-	(*guardpb.Guard)(nil),            // 53: twinsurge.guard.Guard
-	(*registerpb.Reply)(nil),         // 54: twinsurge.register.Reply
+	(*TakeBack)(nil),                 // 25: twinsurge.shard.TakeBack
+	(*Abandonment)(nil),              // 26: twinsurge.shard.Abandonment
+	(*Outcome)(nil),                  // 27: twinsurge.shard.Outcome
+	(*CountQuery)(nil),               // 28: twinsurge.shard.CountQuery
+	(*ShardCount)(nil),               // 29: twinsurge.shard.ShardCount
+	(*Handover)(nil),                 // 30: twinsurge.shard.Handover
+	(*Held)(nil),                     // 31: twinsurge.shard.Held
+	(*HandoverReceipt)(nil),          // 32: twinsurge.shard.HandoverReceipt
+	(*Debt)(nil),                     // 33: twinsurge.shard.Debt
+	(*Makers_Maker)(nil),             // 34: twinsurge.shard.Makers.Maker
+	(*recoverypb.State)(nil),         // 35: twinsurge.recovery.State
+	(*leasepb.Change)(nil),           // 36: twinsurge.lease.Change
+	(*digestpb.Verdict)(nil),         // 37: twinsurge.digest.Verdict
+	(*leasepb.Step)(nil),             // 38: twinsurge.lease.Step
+	(*registerpb.Records)(nil),       // 39: twinsurge.register.Records
+	(*registerpb.ArchiveChange)(nil), // 40: twinsurge.register.ArchiveChange
+	(*leasepb.Leap)(nil),             // 41: twinsurge.lease.Leap
+	(*feedpb.Floor)(nil),             // 42: twinsurge.feed.Floor
+	(*recoverypb.Greeting)(nil),      // 43: twinsurge.recovery.Greeting
+	(*leasepb.Zones)(nil),            // 44: twinsurge.lease.Zones
+	(*registerpb.Numbers)(nil),       // 45: twinsurge.register.Numbers
+	(*witnesspb.Ask)(nil),            // 46: twinsurge.witness.Ask
+	(*witnesspb.Answer)(nil),         // 47: twinsurge.witness.Answer
+	(*leasepb.Terms)(nil),            // 48: twinsurge.lease.Terms
+	(*registerpb.Archived)(nil),      // 49: twinsurge.register.Archived
+	(*registerpb.Names)(nil),         // 50: twinsurge.register.Names
+	(*digestpb.Samples)(nil),         // 51: twinsurge.digest.Samples
+	(*leasepb.Table)(nil),            // 52: twinsurge.lease.Table
+	(*registerpb.Request)(nil),       // 53: twinsurge.register.Request
+	(*guardpb.Guard)(nil),            // 54: twinsurge.guard.Guard
+	(*registerpb.Reply)(nil),         // 55: twinsurge.register.Reply
 }
 var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	11, // 0: twinsurge.shard.Entry.merged:type_name -> twinsurge.shard.Merged
 	12, // 1: twinsurge.shard.Entry.pairing:type_name -> twinsurge.shard.Pairing
-	34, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
-	35, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
+	35, // 2: twinsurge.shard.Entry.recovery:type_name -> twinsurge.recovery.State
+	36, // 3: twinsurge.shard.Entry.ownership:type_name -> twinsurge.lease.Change
 	17, // 4: twinsurge.shard.Entry.seed:type_name -> twinsurge.shard.Seed
-	36, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
-	37, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
-	38, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
-	39, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
+	37, // 5: twinsurge.shard.Entry.verdict:type_name -> twinsurge.digest.Verdict
+	38, // 6: twinsurge.shard.Entry.steps:type_name -> twinsurge.lease.Step
+	39, // 7: twinsurge.shard.Entry.register:type_name -> twinsurge.register.Records
+	40, // 8: twinsurge.shard.Entry.archive:type_name -> twinsurge.register.ArchiveChange
 	3,  // 9: twinsurge.shard.Entry.charges:type_name -> twinsurge.shard.Charge
 	4,  // 10: twinsurge.shard.Entry.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	40, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
+	41, // 11: twinsurge.shard.Entry.leap:type_name -> twinsurge.lease.Leap
 	5,  // 12: twinsurge.shard.Entry.makers:type_name -> twinsurge.shard.Makers
 	6,  // 13: twinsurge.shard.Entry.level_use:type_name -> twinsurge.shard.LevelUse
-	33, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
+	34, // 14: twinsurge.shard.Makers.makers:type_name -> twinsurge.shard.Makers.Maker
 	8,  // 15: twinsurge.shard.Survey.findings:type_name -> twinsurge.shard.Findings
-	37, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
+	38, // 16: twinsurge.shard.Merged.steps:type_name -> twinsurge.lease.Step
 	0,  // 17: twinsurge.shard.Pairing.phase:type_name -> twinsurge.shard.Phase
 	1,  // 18: twinsurge.shard.Pairing.forgot:type_name -> twinsurge.shard.Loss
 	1,  // 19: twinsurge.shard.Pairing.twin_forgot:type_name -> twinsurge.shard.Loss
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
-	41, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
+	42, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
 	12, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	42, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	43, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	44, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
-	45, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	46, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	43, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	44, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	45, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	46, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	47, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
 	9,  // 29: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	47, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	48, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
 	14, // 31: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
 	16, // 32: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
 	17, // 33: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	38, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	48, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	44, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
-	37, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	48, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	39, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	49, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	45, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	38, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	49, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
 	14, // 39: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	49, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	50, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
 	14, // 41: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	50, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	51, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
 	15, // 43: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
 	18, // 44: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
 	19, // 45: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	45, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	46, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	46, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	47, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
 	12, // 48: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	34, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	51, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	36, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	38, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	48, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	35, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	52, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	37, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	39, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	49, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
 	10, // 54: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
 	4,  // 55: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	40, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	41, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
 	5,  // 57: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
 	6,  // 58: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	25, // 59: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	25, // 60: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
-	52, // 61: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	53, // 62: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	54, // 63: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	12, // 64: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
-	44, // 65: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
-	30, // 66: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
-	38, // 67: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	26, // 59: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	26, // 60: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
+	25, // 61: twinsurge.shard.Order.take_back:type_name -> twinsurge.shard.TakeBack
+	53, // 62: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	54, // 63: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	55, // 64: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	12, // 65: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
+	45, // 66: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
+	31, // 67: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
+	39, // 68: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
+	25, // 69: twinsurge.shard.Handover.order:type_name -> twinsurge.shard.TakeBack
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
@@ -4001,6 +4129,7 @@ func file_twinsurge_shard_shard_proto_init() {
 		(*Order_AcceptStrayed)(nil),
 		(*Order_CheckGuard)(nil),
 		(*Order_Destroyed)(nil),
+		(*Order_TakeBack)(nil),
 		(*Order_Register)(nil),
 	}
 	type x struct{}
@@ -4009,7 +4138,7 @@ func file_twinsurge_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_shard_shard_proto_rawDesc), len(file_twinsurge_shard_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

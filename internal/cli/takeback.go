@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/operator"
+)
+
+const takeBackRisk = `This sends the events in the nodes' files log/*/*.astray to the running logs, also those that are
+older than --max-age, or from before a rebuild or a restore. The logs drop those that they have
+counted, so the command can be repeated. An event stays in its file if they can't tell.
+
+Totals and past windows will rise, and events that a restore has taken out will count again.
+The prices and caps in those files are not taken.
+`
+
+func newTakeBackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "take-back NODE...",
+		Short:   "Count the events in logs that nodes have set aside",
+		Long:    takeBackRisk,
+		Example: "  twinsurge region take-back west-1 west-2 --addr https://west-1.example.com:7600",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
+	consent := consentFlag(cmd)
+	return operate(cmd, time.Hour, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
+		var regions []operator.Region
+		for _, name := range nodes {
+			region, err := in.orRegionOf(ctx, cluster, name)
+			if err != nil {
+				return err
+			}
+			regions = append(regions, cluster[region])
+		}
+		if err := consent(ctx, takeBackRisk); err != nil {
+			return err
+		}
+		var keeping []string
+		for i, name := range nodes {
+			if untaken, err := regions[i].TakeBack(ctx, name, progressTo(cmd)); err != nil {
+				return err
+			} else if untaken > 0 {
+				keeping = append(keeping, name)
+			}
+		}
+		if keeping != nil {
+			return fmt.Errorf("the logs have taken what they can, but files on %s are damaged, or have events that might count twice; 'twinsurge status' names them",
+				strings.Join(keeping, ", "))
+		}
+		return confirmed(cmd, nil, "The logs have every event that was set aside on %s.", strings.Join(nodes, ", "))
+	})
+}

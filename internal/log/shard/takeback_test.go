@@ -1,0 +1,134 @@
+//go:build !race
+
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+)
+
+// setAsideTooLate leaves events 0 to 9 in the files of every node of the east. Of those, 0 and 1 had crossed,
+// and 6 and 7 were resent. Both regions have forgotten them, and the east has been rebuilt since.
+func setAsideTooLate(t *testing.T) *twins {
+	w := newTwins(t, 1, briefMemory, func(w *twins) { w.tuning.Log.SegmentBytes = 16 << 10 })
+	w.send(east, []event.Span{span("s", 0, 2)})
+	w.settle()
+	w.cut = true
+	w.send(east, []event.Span{span("s", 2, 10)})
+	w.send(west, []event.Span{span("s", 6, 8)})
+	own := w.bootEmpty(east)
+	w.cut = false
+	w.refill(east)
+	if w.Run(90 * time.Second); w.nodes[west][0].holds(span("s", 0, 10)) {
+		t.Fatal("the west still knows the identities")
+	}
+	w.putBack(east, own)
+	w.wantDormant(east, apiv1.DormantRefused)
+	w.Run(5 * time.Second)
+	w.rebuild(east)
+	if w.Run(5 * time.Second); len(w.recount(west, 0)) != 4 {
+		t.Fatalf("before any order, the west counts %v", w.recount(west, 0))
+	}
+	return w
+}
+
+func (w *twins) takeBack(order *shardpb.TakeBack, nodes ...*testNode) {
+	for _, n := range nodes {
+		w.Tell(n.addr, &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: order}})
+	}
+	w.Run(5 * time.Second)
+}
+
+func TestEventsPastTheAgeLimitAreTakenBackOnce(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	w.takeBack(&shardpb.TakeBack{Id: 1}, w.nodes[east][:2]...)
+	w.wantSalvaged(west, 10)
+
+	taken := w.leader(east).ledger.Closed()
+	for range 60 {
+		w.reportCheckpoints(east)
+		w.Run(time.Second)
+	}
+	w.restartEast(nil)
+	if w.settle(); w.leader(east).history.Extent().Trimmed < taken {
+		t.Fatal("the log still has the entries that took the events")
+	}
+	w.takeBack(&shardpb.TakeBack{Id: 2}, w.nodes[east]...)
+	w.wantSalvaged(west, 10)
+	for _, n := range w.nodes[east] {
+		if logs := n.Status().SetAside; logs != nil {
+			t.Errorf("status still names %v", logs)
+		}
+	}
+}
+
+func TestEntriesThatARangeMayHaveCountedAreNotTakenBack(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	n := w.nodes[east][0]
+	w.takeBack(&shardpb.TakeBack{Id: 1, CountedThrough: int64(n.ledger.Closed())}, n)
+	if logs := n.Status().SetAside; len(w.recount(west, 0)) != 4 || len(logs) == 0 || logs[0].Sending || logs[0].EventsLeftOut == 0 {
+		t.Errorf("the west counts %v, and status names %v", w.recount(west, 0), logs)
+	}
+}
+
+func TestTheFilesOfARetiredReplicaAreNamedAndTakenBack(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	c, d := w.nodes[east][2], &testNode{addr: w.nodes[east][2].addr.At("d"), disk: vfs.NewMem()}
+	w.nodes[east] = append(w.nodes[east], d)
+	w.start(d)
+	for _, n := range w.nodes[east] {
+		w.Tell(n.addr, &plan.View{Local: &plan.Plan{Version: 2, Shards: []plan.Shard{{Nodes: []string{"a", "b", "d"}, Founders: names}}}, Twin: c.view.Twin})
+	}
+	w.await("the replica to retire", time.Minute, func() bool { return c.Status() == nil })
+	if w.Run(5 * time.Second); len(c.Estate()) == 0 {
+		t.Fatal("nothing names its files")
+	}
+	w.takeBack(&shardpb.TakeBack{Id: 1}, c)
+	if w.wantSalvaged(west, 10); c.Estate() != nil {
+		t.Errorf("status still names %v", c.Estate())
+	}
+}
+
+func TestAnOldEventThatBothRegionsTakeBackCountsOnce(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(w *twins){
+		"at the same time": func(w *twins) {
+			w.Run(90 * time.Second)
+			w.cut = true
+		},
+		"beside a copy in the backlog": func(w *twins) {
+			w.cut = true
+			w.send(west, []event.Span{span("s", 0, 10)})
+			w.Run(120 * time.Second)
+			page := slices.Repeat([]event.Event{{Time: w.leader(east).ledger.Closed(), Cell: 0x892a100d2c3ffff, Actor: 10}}, 1<<event.PageBits)
+			for n := range uint64(20) { // more than the west can merge in one entry, after which it forgets its copy
+				w.send(east, []event.Span{event.NewSpan("later", n<<event.PageBits, page)})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTwins(t, 1, briefMemory, func(w *twins) { w.tuning.DedupeBlock = 1 })
+			held := []*shardpb.Held{{Closed: int64(w.leader(east).ledger.Closed()), Spans: ledger.AppendSpan(nil, new(span("s", 0, 10)))}}
+			before(w)
+			for region := range event.Region(2) {
+				w.Tell(w.leader(region).env.Self(), &shardpb.Handover{Id: 1, Settings: w.cluster.Fingerprint(), Pairing: w.leader(region).ledger.Pairing(), Entries: held, Order: new(shardpb.TakeBack)})
+			}
+			w.Run(time.Second)
+			w.cut = false
+			w.settle()
+			w.wantEachOnce(10)
+		})
+	}
+}
