@@ -14,6 +14,8 @@ A replica that is stranded in another history sets its files aside at once, and 
 
 [`region take-back`](bugs/LOG-18-disks-away-past-the-age-limit.md#the-fix) sends the events that are too old, or from before a rebuild or a restore. It leaves those of a time that the log's bounded outline of identities no longer covers. For those, LOG-18's proof that they can't be told from resends still holds.
 
+The rules are in [models/handover.pml](../models/handover.pml). Its first draft had no clock, so five of its nine safeguards could be taken out unnoticed.
+
 ## The first design
 
 It is kept for its reasons. The bugs' own files say what was built for gaps, `init`, marks and declarations.
