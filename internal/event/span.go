@@ -76,6 +76,8 @@ type Span struct {
 	Reserved bool
 	// DigestEach has the dedupe table keep a digest of each event, beside the span's.
 	DigestEach bool
+	// LostAt, unless zero, says that a disk has given the span back. It is the commit time that it had in the region that accepted it.
+	LostAt Millis
 }
 
 // NewSpan packs events, which must lie within one page.
@@ -86,7 +88,7 @@ func NewSpan(source string, firstSeq uint64, events []Event) Span {
 // Part packs the events [from, to) of those that the span has.
 func (s *Span) Part(events []Event, from, to int) Span {
 	part := NewSpan(s.Source, s.FirstSeq+uint64(from), events[from:to])
-	part.DigestEach = s.DigestEach
+	part.DigestEach, part.LostAt = s.DigestEach, s.LostAt
 	return part
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A log that starts over handed back only its own region's events.
 
-**Fix.** A log whose twin has lost events stops trimming while it has room, and [hands them over](../handing-over.md) when it starts over. What was trimmed earlier stays lost, and [LOG-704](LOG-704-both-regions-lose-entries.md) is open.
+**Fix.** A log whose twin has lost events stops trimming while it has room, and [hands them over](../handing-over.md) when it starts over. What was trimmed earlier stays lost. See also [LOG-704](LOG-704-both-regions-lose-entries.md).
 
 **Cost.** Disk, until that rebuild.
 

@@ -149,6 +149,13 @@ func (f *Follower) FollowOnly(r event.Range, shards []bool) {
 	}
 }
 
+// SetCounted passes on the Position.Counted that r keeps for a shard.
+func (f *Follower) SetCounted(r event.Range, s event.Shard, counted [2]event.Millis) {
+	if i, ok := f.find(r); ok {
+		f.ranges[i].at[s].Counted = counted
+	}
+}
+
 // Unfollow stops feeding r at once.
 func (f *Follower) Unfollow(r event.Range) {
 	if i, ok := f.find(r); ok {

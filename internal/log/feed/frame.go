@@ -29,6 +29,9 @@ type Position struct {
 	// Strayed, unless zero, is the commit time at which the range was found to have read entries that
 	// the log has lost. A resend of their events would count twice. It is the range's to keep: see Part.Astray.
 	Strayed event.Millis
+	// Counted is how far a range that has Strayed had read each region's commit times, in the history that was lost.
+	// It is not given those events again when a disk gives them back.
+	Counted [2]event.Millis
 	// PastHole says that the log may have lacked prices when the range read this entry. It too is the range's to keep.
 	PastHole bool
 	// Missed says that the range has strayed from such an entry, or has Skipped some. The history that is now
@@ -42,12 +45,22 @@ type Position struct {
 // NeverOverridden is the Position.Overridden of a log that has had no override.
 const NeverOverridden event.Millis = 1
 
-// Then returns the position that a range moves to. It keeps Foreseen until the log has come to it.
+// Then returns the position that a range moves to. It keeps Counted, and Foreseen until the log has come to it.
 func (p Position) Then(next Position) Position {
+	next.Counted = p.Counted
 	if p.Incarnation == next.Incarnation && p.Foreseen > next.Closed {
 		next.Foreseen = p.Foreseen
 	}
 	return next
+}
+
+// Astray returns the Counted of a range in a region whose log lacks the entry at p.
+func (p Position) Astray(here event.Region) [2]event.Millis {
+	east, west := p.Closed, p.TwinClosed
+	if here == event.West {
+		east, west = west, east
+	}
+	return [2]event.Millis{event.East: max(p.Counted[event.East], east), event.West: max(p.Counted[event.West], west)}
 }
 
 // Reaches reports whether p is at or past another position, in the same incarnation and under the same override.
@@ -60,6 +73,7 @@ func (p Position) is(entry Position) bool {
 	if p.Overridden == 0 {
 		p.Overridden = entry.Overridden
 	}
+	p.Counted = entry.Counted
 	return p == entry
 }
 

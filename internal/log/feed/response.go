@@ -188,11 +188,13 @@ func (p *Part) setRepeats(pb *feedpb.Repeats) (sound bool) {
 
 func positionOf(pb *feedpb.Position) Position {
 	return Position{Incarnation: pb.GetIncarnation(), Closed: event.Millis(pb.GetClosed()), TwinClosed: event.Millis(pb.GetTwinClosed()),
-		Overridden: event.Millis(pb.GetOverridden()), Foreseen: event.Millis(pb.GetForeseen())}
+		Overridden: event.Millis(pb.GetOverridden()), Foreseen: event.Millis(pb.GetForeseen()),
+		Counted: [2]event.Millis{event.Millis(pb.GetCountedEast()), event.Millis(pb.GetCountedWest())}}
 }
 
 func (p Position) proto() *feedpb.Position {
-	return &feedpb.Position{Incarnation: p.Incarnation, Closed: int64(p.Closed), TwinClosed: int64(p.TwinClosed), Overridden: int64(p.Overridden), Foreseen: int64(p.Foreseen)}
+	return &feedpb.Position{Incarnation: p.Incarnation, Closed: int64(p.Closed), TwinClosed: int64(p.TwinClosed), Overridden: int64(p.Overridden), Foreseen: int64(p.Foreseen),
+		CountedEast: int64(p.Counted[event.East]), CountedWest: int64(p.Counted[event.West])}
 }
 
 // cursors gathers ranges by position. Neighbours nearly always share one.

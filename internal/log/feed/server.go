@@ -77,7 +77,13 @@ func (e *Extent) continues(p Position) bool {
 type Batch struct {
 	Origin     event.Origin
 	TwinClosed event.Millis // of the twin's entry that it came in; zero for our own, and for those that were salvaged
+	LostAt     event.Millis // see event.Span
 	Block      []byte
+}
+
+// hasRead reports whether a range at p has had a batch, in an entry that the log has since lost.
+func (p *Position) hasRead(b Batch) bool {
+	return b.TwinClosed != 0 && b.TwinClosed <= p.TwinClosed || b.LostAt != 0 && b.LostAt <= p.Counted[b.Origin.Region()]
 }
 
 // split is one entry's events in order of range.
@@ -88,6 +94,7 @@ type split struct {
 	notices   []Notices // by range, if there are any
 	firstTwin event.Millis
 	lastTwin  event.Millis
+	givenBack bool // some batch has LostAt
 	events    []event.Event
 	starts    []uint32 // of each range, and then the end
 	skipped   int      // events of ranges that were not wanted
@@ -253,7 +260,9 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 	for _, cursor := range pull.Cursors {
 		at := positionOf(cursor.At)
 		astray, stranded := extent.locate(s.log, at)
-		at.Foreseen = 0
+		if at.Foreseen = 0; astray {
+			at.Counted = at.Astray(s.env.Self().Region)
+		}
 		for _, r := range cursor.Ranges {
 			switch {
 			case int(r) >= s.cluster.Ranges || len(readers) >= s.cluster.Ranges:
@@ -262,7 +271,7 @@ func (s *Server) readers(pull *feedpb.Pull, extent *Extent, answer *response) []
 					answer.stranded = append(answer.stranded, r)
 				}
 			case at.Incarnation != s.incarnation:
-				readers = append(readers, reader{Position{Closed: at.Closed}, Part{Range: event.Range(r)}})
+				readers = append(readers, reader{Position{Closed: at.Closed, Counted: at.Counted}, Part{Range: event.Range(r)}})
 			default:
 				readers = append(readers, reader{at, Part{Range: event.Range(r), Astray: astray, Skipped: astray && extent.openedBefore(at)}})
 			}
@@ -297,11 +306,9 @@ func (s *Server) deal(whole *split, readers []reader) (dealt int) {
 			r.Notices = append(r.Notices, whole.notices[r.Range]...)
 		}
 		// If an override lost entries that the range had read, the twin's events
-		// in them are merged a second time. The range must not see them again.
-		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed {
-			share = s.split(new(split), slices.DeleteFunc(slices.Clone(whole.batches), func(b Batch) bool {
-				return b.TwinClosed != 0 && b.TwinClosed <= r.at.TwinClosed
-			}), nil)
+		// in them are merged a second time, and a disk may give back the rest. The range must not see them again.
+		if whole.firstTwin != 0 && whole.firstTwin <= r.at.TwinClosed || whole.givenBack && slices.ContainsFunc(whole.batches, r.at.hasRead) {
+			share = s.split(new(split), slices.DeleteFunc(slices.Clone(whole.batches), r.at.hasRead), nil)
 			share.closed = whole.closed
 		}
 		if events := share.events[share.starts[r.Range]:share.starts[r.Range+1]]; len(events) > 0 {
@@ -352,6 +359,7 @@ func (s *Server) split(entry *split, batches []Batch, only []bool) *split {
 	splitter.Begin(s.cluster.Partitioner(), only)
 	for _, b := range batches {
 		mustBeSound(splitter.Add(b.Block, b.Origin))
+		entry.givenBack = entry.givenBack || b.LostAt != 0
 		entry.firstTwin, entry.lastTwin = cmp.Or(entry.firstTwin, b.TwinClosed), max(entry.lastTwin, b.TwinClosed)
 	}
 	entry.events, entry.starts, entry.skipped = splitter.Sort(entry.events, entry.starts)

@@ -289,7 +289,7 @@ func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.
 		event.Touch(spans)
 		err = errors.Join(err, EachSpan(spans, func(s *event.Span) error {
 			if !IsReservation(s) {
-				batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), Block: s.Block})
+				batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), LostAt: s.LostAt, Block: s.Block})
 			}
 			return nil
 		}))

@@ -16,8 +16,8 @@ import (
 
 var errBadSpans = errors.New("malformed list of spans")
 
-// digestEachBit is set in the block length of a span with DigestEach.
-const digestEachBit = 1 << 32
+// These are set in the block length of a span with DigestEach, and of one with LostAt.
+const digestEachBit, lostAtBit = 1 << 32, 1 << 33
 
 // AppendSpan adds a span to a packed list.
 func AppendSpan(buf []byte, s *event.Span) []byte {
@@ -27,8 +27,14 @@ func AppendSpan(buf []byte, s *event.Span) []byte {
 	if s.DigestEach {
 		length |= digestEachBit
 	}
+	if s.LostAt != 0 {
+		length |= lostAtBit
+	}
 	for _, v := range [...]uint64{s.FirstSeq, uint64(s.Earliest), uint64(s.Latest - s.Earliest), length} {
 		buf = binary.AppendUvarint(buf, v)
+	}
+	if s.LostAt != 0 {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(s.LostAt))
 	}
 	return append(buf, s.Block...)
 }
@@ -55,6 +61,10 @@ func EachSpan(buf []byte, fn func(*event.Span) error) error {
 		}
 		s.DigestEach = v[3]&digestEachBit != 0
 		v[3] &^= digestEachBit
+		if s.LostAt = 0; v[3]&lostAtBit != 0 && len(buf) >= 8 {
+			s.LostAt, buf = event.Millis(binary.LittleEndian.Uint64(buf)), buf[8:]
+			v[3] &^= lostAtBit
+		}
 		if v[3] > uint64(len(buf)) {
 			return errBadSpans
 		}

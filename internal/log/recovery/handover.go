@@ -60,6 +60,7 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 			case span.Latest > latest || e.Closed <= h.Order.GetCountedThrough():
 				ours.leftOut += uint64(len(events))
 			default:
+				span.LostAt = event.Millis(e.Closed)
 				r.Spans = append(r.Spans, ours.resendable(span, events)...)
 			}
 			return err

@@ -56,7 +56,7 @@ func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received e
 			ours.declaredBy = min(ours.declaredBy, event.Millis(theirs.IntactThrough)+timing.Ahead)
 		}
 		before := ours.leftOut
-		spans := ours.known(e.Spans)
+		spans := ours.known(e)
 		pages := pagesOf(e.Steps)
 		misnamed := len(pages) > 0 && ours.productMisnamed() // a page mixes the products' prices
 		if misnamed {
@@ -97,8 +97,9 @@ func pagesOf(steps []*leasepb.Step) []*leasepb.Step {
 }
 
 // known leaves out the events whose identities may have been forgotten, or whose numbers have been given again.
-func (m *memory) known(spans []byte) (kept []byte) {
-	_ = ledger.EachSpan(spans, func(s *event.Span) error {
+func (m *memory) known(e *shardpb.Shipped) (kept []byte) {
+	_ = ledger.EachSpan(e.Spans, func(s *event.Span) error {
+		s.LostAt = event.Millis(e.Closed)
 		events, _ := event.DecodeBlock(nil, s.Block)
 		kept = appendRuns(kept, s, events, m.sift(s, events, make([]dedupe.Verdict, len(events))))
 		return nil

@@ -97,7 +97,7 @@ func (m *Manifest) summary() *pb.Manifest {
 	for _, at := range m.At {
 		out.Positions = append(out.Positions, &pb.Manifest_Position{
 			Incarnation: at.Incarnation, ClosedMs: int64(at.Closed), TwinClosedMs: int64(at.TwinClosed), StrayedMs: int64(at.Strayed), PastHole: at.PastHole, Missed: at.Missed,
-			OverriddenMs: int64(at.Overridden), ForeseenMs: int64(at.Foreseen)})
+			OverriddenMs: int64(at.Overridden), ForeseenMs: int64(at.Foreseen), CountedEastMs: int64(at.Counted[event.East]), CountedWestMs: int64(at.Counted[event.West])})
 	}
 	return out
 }
@@ -123,7 +123,8 @@ func parseManifest(in *pb.Manifest, cluster *settings.Cluster) (*Manifest, error
 	for _, at := range in.Positions {
 		m.At = append(m.At, feed.Position{Incarnation: at.GetIncarnation(),
 			Closed: event.Millis(at.GetClosedMs()), TwinClosed: event.Millis(at.GetTwinClosedMs()), Strayed: event.Millis(at.GetStrayedMs()), PastHole: at.GetPastHole(), Missed: at.GetMissed(),
-			Overridden: event.Millis(at.GetOverriddenMs()), Foreseen: event.Millis(at.GetForeseenMs())})
+			Overridden: event.Millis(at.GetOverriddenMs()), Foreseen: event.Millis(at.GetForeseenMs()),
+			Counted: [2]event.Millis{event.Millis(at.GetCountedEastMs()), event.Millis(at.GetCountedWestMs())}})
 	}
 	for i, p := range in.Pieces {
 		if len(p.GetId()) != len(window.PieceID{}) || p.Size < 0 || p.Size > maxPieceBytes {

@@ -64,6 +64,7 @@ type follower interface {
 	Follow(event.Range, []feed.Position)
 	FollowOnly(event.Range, []bool)
 	Extend(event.Range, []feed.Position)
+	SetCounted(event.Range, event.Shard, [2]event.Millis)
 	Unfollow(event.Range)
 	PullNow()
 	Strained(bool)
@@ -277,7 +278,9 @@ func (s *sink) Apply(frame feed.Frame) {
 		h.tellManager(checkpoint.SaveNow{})
 	}
 	for _, part := range frame.Parts {
-		h.heard(h.slots[part.Range].Load(), frame.Shard)
+		r := h.slots[part.Range].Load()
+		h.follower.SetCounted(r.id, frame.Shard, r.at[frame.Shard].Counted)
+		h.heard(r, frame.Shard)
 	}
 }
 

@@ -37,8 +37,13 @@ func (r *running) follow(frame *feed.Frame, astray, skipped bool) {
 	if at.Foreseen > frame.Head && at.Overridden > r.origin.At[frame.Shard].Overridden && !frame.Integrity.Unconfirmed && !frame.Dated {
 		at.Missed = true
 	}
+	if astray {
+		at.Counted = was.Astray(r.region)
+	}
 	if strayed != 0 && !r.agreedAfter(strayed) {
 		at.Strayed = strayed
+	} else {
+		at.Counted = [2]event.Millis{}
 	}
 }
 

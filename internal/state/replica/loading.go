@@ -172,7 +172,7 @@ func (h *Host) loaded(p parked) {
 		return
 	}
 	h.drop(h.slots[m.Range].Load())
-	r := &running{id: m.Range, cluster: h.cfg.Cluster, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
+	r := &running{id: m.Range, region: h.region, cluster: h.cfg.Cluster, origin: m, windows: p.windows, prices: p.prices, loadedAt: h.env.Uptime(),
 		at: slices.Clone(m.At), integrity: make([]feed.Integrity, len(m.At)), unheard: slices.Repeat([]bool{true}, len(m.At)),
 		tentative: make([]bool, len(m.At))}
 	r.meter = digest.NewMeter(r.id, h.region, len(r.at), p.windows.Loaded())

@@ -156,9 +156,12 @@ func (g *rig) FollowOnly(r event.Range, shards []bool)    { g.only[r] = shards }
 func (g *rig) Extend(r event.Range, from []feed.Position) {
 	g.at[r] = append(g.at[r], from[len(g.at[r]):]...)
 }
-func (g *rig) PullNow()                           {}
-func (g *rig) Strained(strained bool)             { g.strained = strained }
-func (g *rig) Unfollow(r event.Range)             { delete(g.at, r) }
+func (g *rig) PullNow()               {}
+func (g *rig) Strained(strained bool) { g.strained = strained }
+func (g *rig) Unfollow(r event.Range) { delete(g.at, r) }
+
+func (g *rig) SetCounted(event.Range, event.Shard, [2]event.Millis) {}
+
 func (g *rig) Saved(event.Range, []feed.Position) {}
 
 func (g *rig) Receive(actor.Addr, any) {}

@@ -26,6 +26,7 @@ const sliceEvents = 2048
 // windows, the prices and the positions, so that each is true of the others.
 type running struct {
 	id       event.Range
+	region   event.Region
 	cluster  *settings.Cluster
 	origin   checkpoint.Load
 	loadedAt time.Duration

@@ -32,7 +32,10 @@ type Position struct {
 	// Only in a cursor: see feed.Position.Foreseen.
 	Foreseen int64 `protobuf:"varint,4,opt,name=foreseen,proto3" json:"foreseen,omitempty"`
 	// See feed.Position.Overridden.
-	Overridden    int64 `protobuf:"varint,5,opt,name=overridden,proto3" json:"overridden,omitempty"`
+	Overridden int64 `protobuf:"varint,5,opt,name=overridden,proto3" json:"overridden,omitempty"`
+	// Only in a cursor: see feed.Position.Counted.
+	CountedEast   int64 `protobuf:"varint,6,opt,name=counted_east,json=countedEast,proto3" json:"counted_east,omitempty"`
+	CountedWest   int64 `protobuf:"varint,7,opt,name=counted_west,json=countedWest,proto3" json:"counted_west,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +101,20 @@ func (x *Position) GetForeseen() int64 {
 func (x *Position) GetOverridden() int64 {
 	if x != nil {
 		return x.Overridden
+	}
+	return 0
+}
+
+func (x *Position) GetCountedEast() int64 {
+	if x != nil {
+		return x.CountedEast
+	}
+	return 0
+}
+
+func (x *Position) GetCountedWest() int64 {
+	if x != nil {
+		return x.CountedWest
 	}
 	return 0
 }
@@ -1106,7 +1123,7 @@ var File_twinsurge_feed_feed_proto protoreflect.FileDescriptor
 
 const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xa1\x01\n" +
+	"\x19twinsurge/feed/feed.proto\x12\x0etwinsurge.feed\x1a\x1btwinsurge/lease/lease.proto\x1a!twinsurge/register/register.proto\x1a\x18twinsurge/v1/surge.proto\"\xe7\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x1f\n" +
@@ -1115,7 +1132,9 @@ const file_twinsurge_feed_feed_proto_rawDesc = "" +
 	"\bforeseen\x18\x04 \x01(\x03R\bforeseen\x12\x1e\n" +
 	"\n" +
 	"overridden\x18\x05 \x01(\x03R\n" +
-	"overridden\"J\n" +
+	"overridden\x12!\n" +
+	"\fcounted_east\x18\x06 \x01(\x03R\vcountedEast\x12!\n" +
+	"\fcounted_west\x18\a \x01(\x03R\vcountedWest\"J\n" +
 	"\x06Cursor\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.twinsurge.feed.PositionR\x02at\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\"~\n" +

@@ -564,7 +564,10 @@ type Manifest_Position struct {
 	// See feed.Position.Foreseen.
 	ForeseenMs int64 `protobuf:"varint,7,opt,name=foreseen_ms,json=foreseenMs,proto3" json:"foreseen_ms,omitempty"`
 	// See feed.Position.Overridden.
-	OverriddenMs  int64 `protobuf:"varint,8,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
+	OverriddenMs int64 `protobuf:"varint,8,opt,name=overridden_ms,json=overriddenMs,proto3" json:"overridden_ms,omitempty"`
+	// See feed.Position.Counted.
+	CountedEastMs int64 `protobuf:"varint,9,opt,name=counted_east_ms,json=countedEastMs,proto3" json:"counted_east_ms,omitempty"`
+	CountedWestMs int64 `protobuf:"varint,10,opt,name=counted_west_ms,json=countedWestMs,proto3" json:"counted_west_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +654,20 @@ func (x *Manifest_Position) GetForeseenMs() int64 {
 func (x *Manifest_Position) GetOverriddenMs() int64 {
 	if x != nil {
 		return x.OverriddenMs
+	}
+	return 0
+}
+
+func (x *Manifest_Position) GetCountedEastMs() int64 {
+	if x != nil {
+		return x.CountedEastMs
+	}
+	return 0
+}
+
+func (x *Manifest_Position) GetCountedWestMs() int64 {
+	if x != nil {
+		return x.CountedWestMs
 	}
 	return 0
 }
@@ -859,13 +876,13 @@ var File_twinsurge_checkpoint_checkpoint_proto protoreflect.FileDescriptor
 
 const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\x1a!twinsurge/register/register.proto\"\xdb\x04\n" +
+	"%twinsurge/checkpoint/checkpoint.proto\x12\x14twinsurge.checkpoint\x1a!twinsurge/register/register.proto\"\xab\x05\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12E\n" +
 	"\tpositions\x18\x02 \x03(\v2'.twinsurge.checkpoint.Manifest.PositionR\tpositions\x12<\n" +
 	"\x06pieces\x18\x03 \x03(\v2$.twinsurge.checkpoint.Manifest.PieceR\x06pieces\x121\n" +
 	"\x05names\x18\n" +
-	" \x01(\v2\x1b.twinsurge.register.NumbersR\x05names\x1a\x89\x02\n" +
+	" \x01(\v2\x1b.twinsurge.register.NumbersR\x05names\x1a\xd9\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12$\n" +
@@ -876,7 +893,10 @@ const file_twinsurge_checkpoint_checkpoint_proto_rawDesc = "" +
 	"\x06missed\x18\x06 \x01(\bR\x06missed\x12\x1f\n" +
 	"\vforeseen_ms\x18\a \x01(\x03R\n" +
 	"foreseenMs\x12#\n" +
-	"\roverridden_ms\x18\b \x01(\x03R\foverriddenMs\x1au\n" +
+	"\roverridden_ms\x18\b \x01(\x03R\foverriddenMs\x12&\n" +
+	"\x0fcounted_east_ms\x18\t \x01(\x03R\rcountedEastMs\x12&\n" +
+	"\x0fcounted_west_ms\x18\n" +
+	" \x01(\x03R\rcountedWestMs\x1au\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
