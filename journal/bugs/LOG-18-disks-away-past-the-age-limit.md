@@ -45,6 +45,7 @@ Three more rules keep an event from counting twice. A leader takes an old event 
 A retired replica's courier now goes on, and its node's status names the files. `node remove` names them in place of saying that the data can be deleted.
 
 **Cost.** Up to 4 MB of memory and 3.7 MB of snapshot for each log replica, outside the budget for identities. Each record is read once more as it is forgotten, and 131,072 runs are sorted once in 65,536 or more.
+At first every snapshot had the outline, and `TestTheBacklogOfAOneWayCutDrainsOnFullDisks` failed: 37 KB of it kept a disk with 28 KB free from being trimmed. A snapshot now leaves it out unless sixteen times as much is free.
 
 **Tests.** takeback_test.go in internal/log/shard and internal/node, spent_test.go in internal/log/dedupe, and `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed`.
 They were seen to fail without the outline's verdicts, its place in a snapshot or a seed, either rule about the twin, the bound for accepted ranges, and the retired courier.

@@ -11,7 +11,7 @@ import (
 // View is a table's records at one moment. It may be read from any goroutine.
 type View struct {
 	blocks []*block
-	Spent  Spent // the records that are no longer in those
+	Spent  *Spent // the records that are no longer in those; nil gives up their times
 }
 
 // View captures the table, and copies only its draft.
@@ -20,7 +20,7 @@ func (t *Table) View() View {
 	if t.draft.records > 0 {
 		v = append(v, t.draft.block())
 	}
-	return View{v, t.spent}
+	return View{v, new(t.spent)}
 }
 
 // Encode writes the records with stamps in (after, through]. Past about limit

@@ -29,8 +29,10 @@ func (l *Ledger) Snapshot() *shardpb.Ledger {
 
 // WriteSnapshot writes a ledger, and the identities that had been stored by then.
 func WriteSnapshot(w io.Writer, at *shardpb.Ledger, identities dedupe.View) error {
-	at = proto.CloneOf(at)
-	at.Spent = identities.Spent.Encode()
+	if identities.Spent != nil {
+		at = proto.CloneOf(at)
+		at.Spent = identities.Spent.Encode()
+	}
 	head, err := proto.Marshal(at)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/control"
+	"github.com/twinsurge/twinsurge/internal/log/dedupe"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/quorum"
@@ -86,8 +87,19 @@ func (s *Shard) trim() {
 	if (awaited || !s.worthTrimming(to)) && !s.log.Flawed() { // a trim replaces a damaged snapshot
 		return
 	}
-	view := s.ledger.Dedupe().View()
+	view := s.identitiesToSave()
 	s.group.Trim(to.TrimPoint, func(w io.Writer) error { return ledger.WriteSnapshot(w, to.ledger, view) }, s.forgetting(event.Millis(to.ledger.Closed)))
+}
+
+// identitiesToSave leaves out the outline of those that are forgotten, if that could keep a nearly full disk from being trimmed.
+// It stays in memory, for a later snapshot.
+func (s *Shard) identitiesToSave() dedupe.View {
+	const share = 16
+	view := s.ledger.Dedupe().View()
+	if int64(share*s.disk.Replicas*view.Spent.Bytes()) > s.disk.Free {
+		view.Spent = nil
+	}
+	return view
 }
 
 // forgetting returns what follows a trim, unless the ledger has been replaced by then.
@@ -125,7 +137,7 @@ func (s *Shard) trimReleased() {
 		return
 	}
 	then := ledger.Bare{Ledger: ledger.New(s.ledger.Region(), s.Cluster, new(ledger.History), 0)}
-	view := s.ledger.Dedupe().View()
+	view := s.identitiesToSave()
 	s.group.TrimUnmarked(index, then, func(w io.Writer) error { return ledger.WriteSnapshot(w, then.Snapshot(), view) }, s.forgetting(closed))
 }
 
