@@ -15,8 +15,10 @@ That means the same in both regions, and nothing new is stored. A reader that ha
 
 **Cost.** About 20 bytes of a cursor for each holder within `--price-history`.
 
-**What is left.** A cursor keeps 32 holders of each region, and an earlier release's has none. Behind those, a reader has only the gap. The Kafka sink is given the late prices, but writes none below a cell's last, since versions only rise in its topic.
+**What is left.** A cursor keeps 32 places of each region. Beyond that, the two holders whose terms are closest share one, since terms leap between lives; before, the oldest was dropped. So it takes 32 lives to lose one. An earlier release's cursor has none. Behind those, a reader has only the gap. The Kafka sink is given the late prices, but writes none below a cell's last, since versions only rise in its topic. No sink can do both: the later price is written before the lost one is known to exist.
 
 **Test.** `TestAReaderGetsThePricesThatReturnBehindItsCursor` in internal/pricing/history. As a marked test it gave the lost step and a later one the same term, which no log does. It now uses two, and also asks that each publication comes once.
 
-**What is left has a marked test.** `TestAReaderGetsThePricesThatReturnBehindManyHolders`, and `TestASinkWritesALostPriceThatReturnsAfterALaterOne` in internal/connector/kafka.
+`TestAReaderGetsThePricesThatReturnBehindManyHolders` was marked until places were shared.
+
+**What is left has a marked test.** `TestASinkWritesALostPriceThatReturnsAfterALaterOne` in internal/connector/kafka.

@@ -14,7 +14,7 @@ import (
 // But what a replica lacks of one holder's steps is always the end. So a reader keeps how far it has read each holder's,
 // and is given the rest before it goes on.
 
-// maxPlaces is how many holders of each region a reader keeps.
+// maxPlaces is how many places in each region a reader keeps.
 const maxPlaces = 32
 
 // progress is how much of one region's records behind a Cursor its reader has passed.
@@ -27,6 +27,7 @@ type place struct {
 	term    uint32
 	through event.Millis
 	begun   Begun
+	earlier uint32 // it also stands for so many terms below
 }
 
 func (p progress) isZero() bool { return p.settled == 0 && len(p.places) == 0 }
@@ -43,6 +44,11 @@ func (p progress) of(term uint32) place {
 	at := place{term: term}
 	if i := slices.IndexFunc(p.places, func(at place) bool { return at.term == term }); i >= 0 {
 		at = p.places[i]
+	}
+	for _, later := range p.places {
+		if later.term > term && later.term-term <= later.earlier {
+			at.through = max(at.through, later.through)
+		}
 	}
 	at.through = max(at.through, p.settled)
 	return at
@@ -66,9 +72,30 @@ func (p *progress) advance(hs holders, region event.Region, to, expired event.Mi
 		}
 	}
 	p.settled = max(p.settled, min(expired, to))
+	for len(p.places) > maxPlaces && p.joinClosest() {
+	}
 	for len(p.places) > maxPlaces || len(p.places) > 1 && p.places[0].through <= p.settled {
 		p.settled, p.places = max(p.settled, p.places[0].through), p.places[1:]
 	}
+}
+
+// joinClosest has one place stand for two successive holders. A replica that has the later one's steps has all of the earlier's,
+// if they are of one life of the log. Terms leap between lives, so it takes the two whose terms are closest.
+func (p *progress) joinClosest() bool {
+	best, least := 0, uint32(math.MaxUint32)
+	for i := 1; i < len(p.places); i++ {
+		before, first := p.places[i-1], p.places[i].term-p.places[i].earlier
+		if before.term < first && first-before.term < least && before.begun == (Begun{}) {
+			best, least = i, first-before.term
+		}
+	}
+	if best == 0 {
+		return false
+	}
+	earlier := p.places[best].earlier + least + p.places[best-1].earlier
+	p.places = slices.Delete(slices.Clone(p.places), best-1, best)
+	p.places[best-1].earlier = earlier
+	return true
 }
 
 // overtaken returns the earliest holder that has records behind a Cursor which its reader has not passed.
@@ -106,6 +133,8 @@ func (v View) catchUp(q Query, h holder, t tenure) (Page, error) {
 
 const placeFormat, begunPlaceFormat = "%d.%d", "%d.%d.%d.%d"
 
+const earlierMark = "n"
+
 func (p progress) appendTo(text []byte) []byte {
 	text = fmt.Appendf(text, "%d", p.settled)
 	for _, at := range p.places {
@@ -113,6 +142,9 @@ func (p progress) appendTo(text []byte) []byte {
 			text = fmt.Appendf(text, "_"+placeFormat, at.term, at.through)
 		} else {
 			text = fmt.Appendf(text, "_"+begunPlaceFormat, at.term, at.through, at.begun.Commit, uint64(at.begun.Through))
+		}
+		if at.earlier > 0 {
+			text = fmt.Appendf(text, earlierMark+"%d", at.earlier)
 		}
 	}
 	return text
@@ -122,7 +154,8 @@ func parseProgress(text string) (p progress, ok bool) {
 	fields := strings.SplitN(text, "_", maxPlaces*maxPlaces) // a reader that is catching up keeps more
 	for _, field := range fields[1:] {
 		var at place
-		if !scanWhole(field, placeFormat, &at.term, &at.through) &&
+		field, earlierOK := CutMarked(field, earlierMark, "%d", &at.earlier)
+		if !earlierOK || !scanWhole(field, placeFormat, &at.term, &at.through) &&
 			!scanWhole(field, begunPlaceFormat, &at.term, &at.through, &at.begun.Commit, &at.begun.Through) {
 			return progress{}, false
 		}
