@@ -46,13 +46,6 @@ func TestVersion4WorksBesideThisOne(t *testing.T) {
 	old := buildCommit(t, "263c8dce")
 	c := startCluster(t, "--ranges", "8")
 	together(t, map[string]func(*testing.T){
-		"its source reads a mirror under another mapping": func(t *testing.T) {
-			bug, k := known.Bug(t, "CONN-204"), newCopied(t, c)
-			k.add(20, time.Now(), true)
-			k.readBy(20, k.source(k.right...))
-			k.mirror.sourceOf(old, k.wrong...).caughtUp()
-			k.shouldCount(20, bug)
-		},
 		"it sends another file of the same records": func(t *testing.T) {
 			b, _ := fakeBroker(t)
 			bug, r := known.Bug(t, "CONN-121"), newRides(t, c, b, 1)

@@ -5,6 +5,7 @@ import (
 	varint "encoding/binary"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -213,4 +214,39 @@ func TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims(t *testing.T) {
 	k.add(3, time.Now(), true)
 	k.readBy(5, original)
 	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(k.wrong...)...)
+}
+
+func TestVersion4BeginsNoTopicWhoseRecordsItMightCountAgain(t *testing.T) {
+	long(t)
+	t.Parallel()
+	old := buildCommit(t, "263c8dce")
+	refused := func(r *rides, flags ...string) {
+		out, err := exec.CommandContext(r.cluster.patiently(), old, r.sourceArgs(flags...)...).CombinedOutput()
+		must(r.t, unless(err != nil && strings.Contains(string(out), "upgrade this Kafka source"), "it ends with %v:\n%s", err, out))
+	}
+	together(t, map[string]func(*testing.T){
+		"another mapping": func(t *testing.T) {
+			k := newCopied(t, startCluster(t, "--ranges", "8"))
+			k.add(20, time.Now(), true)
+			k.readBy(20, k.source(k.right...))
+			k.addToMirrorAlone(time.Now())
+			sound := k.mirror.sourceOf(old, k.right...)
+			k.readBy(21, sound)
+			refused(k.mirror, append(k.wrong, "--source-prefix", "other/", "--group", "other")...)
+			k.addToMirrorAlone(time.Now())
+			k.readBy(22, sound)
+		},
+		"another spelling": func(t *testing.T) {
+			b, _ := fakeBroker(t)
+			r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
+			mirror := newRides(t, r.cluster, b, 1)
+			mapping := fileWith(t, "m.yaml", copiedMapping+"identity: {id: began, name: rides}")
+			for _, topic := range []*rides{r, mirror} {
+				topic.write([]*kgo.Record{{Topic: topic.topic, Value: fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1, "began": "2026-01-01T18:30:00.250Z"}`, r.timeMs, r.cell)}})
+			}
+			r.readBy(1, r.source("--mapping", mapping))
+			refused(mirror, "--mapping", mapping)
+			r.counted(1)
+		},
+	})
 }

@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
@@ -35,12 +36,10 @@ func (g *Gateway) twinLastRanBelow(version format.Version) bool {
 	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < version })
 }
 
-// listBatches asks the leader of the page's log.
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
 	v := transport.VisitOf(ctx)
-	log, refused := g.shardOfPage(req)
+	_, refused := g.shardOfPage(req)
 	refused = cmp.Or(refused, g.checkSender(req.GetSource()))
-	here := g.peers.Placement(g.Region) // which is no older than the one that has the log
 	switch {
 	case refused != nil:
 		return nil, refused
@@ -49,6 +48,41 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
+	if req.Count == 0 && req.Page == 0 {
+		if excluded, err := stored.AnnouncesExcluded(ctx, reservations{g}, req.Source); err != nil {
+			return nil, err
+		} else if excluded {
+			return nil, errOldConnector
+		}
+	}
+	found, err := g.askForBatches(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	found.TwinAwaitsUpgrade = new(g.twinLastRanBelow(5))
+	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
+}
+
+var errOldConnector = refusal.New(refusal.Invalid, "upgrade this Kafka source: it is of version 4, which can't tell whether its topic has copies "+
+	"of records that later connectors have named otherwise, and would count those twice")
+
+// reservations reads senders' claims, whatever the caller's token admits.
+type reservations struct{ *Gateway }
+
+func (r reservations) Shards() int { return r.Cluster.Shards }
+
+func (r reservations) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
+	return r.askForBatches(ctx, &apiv1.ListBatchesRequest{Source: source, Page: firstSeq >> event.PageBits, Skip: uint32(firstSeq % (1 << event.PageBits)), Count: uint32(count)})
+}
+
+// askForBatches asks the leader of the page's log.
+func (g *Gateway) askForBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
+	v := transport.VisitOf(ctx)
+	log, refused := g.shardOfPage(req)
+	if refused != nil {
+		return nil, refused
+	}
+	here := g.peers.Placement(g.Region) // which is no older than the one in which checkSender found the log
 	type answer = *relaypb.ListBatchesResponse
 	var found *apiv1.ListBatchesResponse
 	s := search[*apiv1.ListBatchesRequest, answer]{Questions: []*apiv1.ListBatchesRequest{req}, Hedge: timing.Silence, Patience: timing.Stuck,
@@ -69,8 +103,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	if run(ctx, g, &s); found == nil {
 		return nil, cmp.Or(refused, refusal.New(refusal.Unavailable, "no leader of the log answered in time: try again"))
 	}
-	found.TwinAwaitsUpgrade = new(g.twinLastRanBelow(5))
-	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
+	return found, nil
 }
 
 func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refusal.Error) {

@@ -6,4 +6,6 @@
 
 **Cause.** This version's cursors have parts that version 4 can't parse, such as how far each holder has been read.
 
+**Why it stays.** Version 4 parses every field as a number that it uses, so nothing can ride along. To leave the parts out during an upgrade would trade this refusal for silent misses: those of PRICE-102 and REC-15. A page that ends within a step has no such cursor at all.
+
 **Test.** `TestVersion4WorksBesideThisOne` in test.

@@ -81,6 +81,11 @@ func (s *session) keepNames(ctx context.Context, d *decoded) error {
 	if anyRespelt && !kept {
 		if err := s.checkNoneKeepsVersion4(ctx); err != nil {
 			return err
+		} else if !s.respells {
+			s.respells = true
+			if err := stored.Store(ctx, s.Cluster, stored.ExcludeAll()...); err != nil {
+				return err
+			}
 		}
 	}
 	former, err := stored.FormerPages(ctx, s.Cluster, s.decoder.Shapes, respelt, kept)

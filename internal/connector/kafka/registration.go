@@ -19,7 +19,7 @@ import (
 
 const (
 	// registrySource is the same under every --source-prefix.
-	registrySource = stored.KafkaPrefix + "identities"
+	registrySource = stored.RegistrySource
 	// registerEvery is half the time for which a claim covers what is sent.
 	registerEvery = 10 * time.Second
 	// Connectors that have waited out a cut would all register at once, and refuse each other. One that reads by offset goes so much later:
@@ -91,6 +91,15 @@ func (s *session) ownScheme() namedScheme {
 	return namedScheme{s.decoder.Identity.Name, s.scheme}
 }
 
+// schemeClaims register the scheme, for connectors of this version and of version 4.
+func (s *session) schemeClaims() []stored.Claim {
+	claims := registeredSchemes.Member(s.ownScheme().encode())
+	if s.respells {
+		return append(claims, stored.ExcludeAll()...)
+	}
+	return append(claims, stored.ExcludeOthers(scheme{By: s.scheme.By, Events: s.scheme.Events}.String())...)
+}
+
 // admittedClaim says that the topic has been checked against the schemes of both regions.
 func (s *session) admittedClaim() stored.Claim {
 	return stored.Claim{Source: registrySource, Content: fmt.Sprintf("admitted %q %q %q", s.ownScheme().encode(), s.life.kafka, s.Topic)}
@@ -153,7 +162,7 @@ func (s *session) register(ctx context.Context) error {
 
 // renewRegistration begins again if the cluster takes long, since the admission that it would renew may lapse meanwhile.
 func (s *session) renewRegistration(ctx context.Context, next registration) error {
-	claims := registeredSchemes.Member(s.ownScheme().encode())
+	claims := s.schemeClaims()
 	if !next.provisional {
 		claims = append(claims, s.admittedClaim(), s.sharedClaim())
 	}
@@ -188,7 +197,7 @@ func (s *session) admit(ctx context.Context) (cutOff bool, _ error) {
 			}
 		}
 		if err == nil && (!cutOff || alone) {
-			if err = stored.Store(ctx, s.Cluster, registeredSchemes.Member(s.ownScheme().encode())...); err == nil {
+			if err = stored.Store(ctx, s.Cluster, s.schemeClaims()...); err == nil {
 				replaced, cutOff, err = s.checkSchemes(ctx)
 			}
 		}

@@ -53,6 +53,7 @@ type session struct {
 
 	registration registration // owned by the goroutine that fetches, once there is one
 	standing     standing
+	respells     bool // it has sent a record that version 4 names otherwise
 }
 
 func (source *Source) runSession(ctx context.Context) error {

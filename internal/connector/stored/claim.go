@@ -11,10 +11,15 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// Cluster is what claims need of a client.Client.
-type Cluster interface {
+// Reservations is what reading claims needs of a client.Client.
+type Reservations interface {
 	Shards() int
 	ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error)
+}
+
+// Cluster is what making them needs.
+type Cluster interface {
+	Reservations
 	ReservePages(ctx context.Context, source string, pages ...uint64) error
 }
 
@@ -53,18 +58,18 @@ const (
 	Contested       // it is claimed, and under none of them
 )
 
-func (c Claim) reserved(ctx context.Context, cluster Cluster, scheme string) (bool, error) {
+func (c Claim) reserved(ctx context.Context, cluster Reservations, scheme string) (bool, error) {
 	listed, err := cluster.ListBatchesAt(ctx, c.Source, c.page(scheme, cluster.Shards())<<event.PageBits, 1)
 	return listed.GetReserved(), err
 }
 
 // Made reports whether the content has been claimed, under whatever scheme.
-func (c Claim) Made(ctx context.Context, cluster Cluster) (bool, error) {
+func (c Claim) Made(ctx context.Context, cluster Reservations) (bool, error) {
 	return c.reserved(ctx, cluster, anyScheme)
 }
 
 // State asks the cluster.
-func (c Claim) State(ctx context.Context, cluster Cluster) (State, error) {
+func (c Claim) State(ctx context.Context, cluster Reservations) (State, error) {
 	if made, err := c.Made(ctx, cluster); !made {
 		return Free, err
 	}

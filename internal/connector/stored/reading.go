@@ -36,7 +36,7 @@ func AnnouncedBit(scheme string, i int) int {
 
 // BitClaim announces a bit under a --source-prefix.
 func BitClaim(prefix string, i, value int) Claim {
-	return Claim{Source: prefix + "claims", Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
+	return Claim{Source: prefix + announcerSuffix, Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
 }
 
 // KeepsVersion4 reports whether a topic is read as version 4 did under a mapping's identity: by this version, or by that one under a prefix.

@@ -51,7 +51,7 @@ func (s Set) Member(text string) (claims []Claim) {
 }
 
 // List returns at least the texts that are members throughout the call, shortest first.
-func (s Set) List(ctx context.Context, cluster Cluster) (members []string, _ error) {
+func (s Set) List(ctx context.Context, cluster Reservations) (members []string, _ error) {
 	for level := []prefix{{}}; len(level) > 0; {
 		var children []prefix
 		var claims []Claim
@@ -81,16 +81,16 @@ func (s Set) List(ctx context.Context, cluster Cluster) (members []string, _ err
 }
 
 // WhichMade is Made for several claims at once.
-func WhichMade(ctx context.Context, cluster Cluster, claims ...Claim) ([]bool, error) {
+func WhichMade(ctx context.Context, cluster Reservations, claims ...Claim) ([]bool, error) {
 	return which(ctx, cluster, claims, func(Claim) string { return anyScheme })
 }
 
 // WhichHeld reports of each claim whether it is made under its first scheme. One that has none may be under any.
-func WhichHeld(ctx context.Context, cluster Cluster, claims ...Claim) ([]bool, error) {
+func WhichHeld(ctx context.Context, cluster Reservations, claims ...Claim) ([]bool, error) {
 	return which(ctx, cluster, claims, func(c Claim) string { return c.pageSchemes()[0] })
 }
 
-func which(ctx context.Context, cluster Cluster, claims []Claim, scheme func(Claim) string) ([]bool, error) {
+func which(ctx context.Context, cluster Reservations, claims []Claim, scheme func(Claim) string) ([]bool, error) {
 	made := make([]bool, len(claims))
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(maxQuestionsAtOnce)

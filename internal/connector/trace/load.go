@@ -215,6 +215,9 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
 	}
+	if err == nil && l.respells {
+		err = excludeVersion4(ctx, c)
+	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"
 	}

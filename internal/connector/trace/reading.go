@@ -36,6 +36,14 @@ func (l *Load) KeepNames(ctx context.Context, c *client.Client, file *io.Section
 	return err
 }
 
+// excludeVersion4 keeps that version's Kafka sources from beginning a topic, if the token allows it.
+func excludeVersion4(ctx context.Context, c *client.Client) error {
+	if err := stored.Store(ctx, c, stored.ExcludeAll()...); client.ReasonOf(err) != client.Forbidden {
+		return err
+	}
+	return nil
+}
+
 // mendedClaim comes before the fileClaim of a file that has the mended reading.
 func mendedClaim(source string) stored.Claim {
 	return stored.Claim{Source: source, Content: "reading 5"}
