@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 const (
@@ -26,8 +27,18 @@ type bookmark struct {
 	// What the sink took retention to have removed, and the sum of the start offsets then.
 	ExpiredBeforeMs byOwner `json:"expired_before_ms"`
 	Removed         int64   `json:"removed"`
+	// Each partition's copy has its part of settled.
+	SettledEnd      int64   `json:"settled_end,omitempty"`
+	SettledBeforeMs byOwner `json:"settled_before_ms"`
 
-	ends map[int32]int64
+	ends    map[int32]int64
+	settled front
+}
+
+// front is the ends that a topic once had. Nothing before them was published from beforeMs on.
+type front struct {
+	ends     map[int32]int64
+	beforeMs byOwner
 }
 
 func (b bookmark) sum() (records int64) {
@@ -37,36 +48,47 @@ func (b bookmark) sum() (records int64) {
 	return records
 }
 
-func (s *Sink) group() string { return "twinsurge-sink-" + s.Topic }
+func sinkGroup(topic string) string { return "twinsurge-sink-" + topic }
 
 func (s *Sink) subject() string {
 	return fmt.Sprintf("%s/%v/%s", s.Cluster.ClusterName(), s.life.stamp(), s.zone())
 }
 
-func (s *Sink) loadBookmark(ctx context.Context) bookmark {
+func loadBookmark(ctx context.Context, kafka *kgo.Client, topic, subject string) bookmark {
 	ctx, cancel := context.WithTimeout(ctx, bookmarkWithin)
 	defer cancel()
-	offsets, err := kadm.NewClient(s.kafka).FetchOffsets(ctx, s.group())
-	b := bookmark{ends: map[int32]int64{}}
-	for partition, offset := range offsets[s.Topic] {
+	offsets, err := kadm.NewClient(kafka).FetchOffsets(ctx, sinkGroup(topic))
+	b := bookmark{ends: map[int32]int64{}, settled: front{ends: map[int32]int64{}}}
+	for partition, offset := range offsets[topic] {
 		b.ends[partition] = offset.At
+		var own bookmark
+		_ = json.Unmarshal([]byte(offset.Metadata), &own) // or else none of the partition is settled
+		b.settled.ends[partition] = own.SettledEnd
+		for owner, ms := range own.SettledBeforeMs {
+			b.settled.beforeMs[owner] = max(b.settled.beforeMs[owner], ms)
+		}
 	}
-	if err != nil || json.Unmarshal([]byte(offsets[s.Topic][0].Metadata), &b) != nil || b.Of != s.subject() || b.Records != b.sum() {
+	if err != nil || json.Unmarshal([]byte(offsets[topic][0].Metadata), &b) != nil || b.Of != subject || b.Records != b.sum() {
 		return bookmark{}
 	}
 	return b
 }
 
 func (s *Sink) saveBookmark(ctx context.Context, b bookmark) error {
+	return b.save(ctx, s.kafka, s.Topic, s.subject())
+}
+
+func (b bookmark) save(ctx context.Context, kafka *kgo.Client, topic, subject string) error {
 	ctx, cancel := context.WithTimeout(ctx, bookmarkWithin)
 	defer cancel()
-	b.Of, b.Records = s.subject(), b.sum()
-	metadata, _ := json.Marshal(b)
+	b.Of, b.Records = subject, b.sum()
 	var offsets kadm.Offsets
 	for partition, end := range b.ends {
-		offsets.Add(kadm.Offset{Topic: s.Topic, Partition: partition, At: end, LeaderEpoch: -1, Metadata: string(metadata)})
+		b.SettledEnd, b.SettledBeforeMs = b.settled.ends[partition], b.settled.beforeMs
+		metadata, _ := json.Marshal(b)
+		offsets.Add(kadm.Offset{Topic: topic, Partition: partition, At: end, LeaderEpoch: -1, Metadata: string(metadata)})
 	}
-	answers, err := kadm.NewClient(s.kafka).CommitOffsets(ctx, s.group(), offsets)
+	answers, err := kadm.NewClient(kafka).CommitOffsets(ctx, sinkGroup(topic), offsets)
 	return cmp.Or(err, answers.Error())
 }
 
@@ -74,7 +96,7 @@ func (s *Sink) keepBookmark(ctx context.Context) error {
 	for warned := false; pause(ctx, bookmarkEvery) == nil; {
 		if err := s.saveBookmark(ctx, s.extent.bookmark()); needsOperator(err) && !warned {
 			warned = true
-			s.Logger.Warn("the sink can't note its progress, so each start reads the whole history, and an emptied topic gets all of it", "group", s.group(), "error", err)
+			s.Logger.Warn("the sink can't note its progress, so each start reads the whole history, and an emptied topic gets all of it", "group", sinkGroup(s.Topic), "error", err)
 		}
 	}
 	return ctx.Err()

@@ -29,6 +29,15 @@ type expiry struct {
 	beforeMs   byOwner // zero once the range is written up to the present
 	last       map[string]*apiv1.ScanHistoryResponse_Record
 	passedOver int
+	heldFrom   string // the cursor of the first page that last may have a record of
+}
+
+// resumeAt returns where a later sink must go on if this one stops within the page at a cursor. It comes before sift.
+func (e *expiry) resumeAt(cursor string) string {
+	if len(e.last) == 0 {
+		e.heldFrom = cursor
+	}
+	return e.heldFrom
 }
 
 // sift returns what to write of a page, and in the end how many publications it has passed over that may never have been written.

@@ -30,6 +30,8 @@ type extent struct {
 	ends      map[int32]int64 // each partition has been this long
 	beforeMs  byOwner         // see bookmark
 	throughMs []int64         // by range: see bookmark
+	// While some ranges catch up, beforeMs is far ahead of the others. settled is a front that all have reached, and next will be.
+	settled, next front
 }
 
 func newExtent(ranges int) *extent {
@@ -49,6 +51,7 @@ func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string
 	starts, err := kadm.NewClient(kafka).ListStartOffsets(ctx, topic)
 	var beforeMs int64
 	covered := e.found.ThroughMs > 0 // the bookmark knows of every record that has been removed
+	settled := covered
 	for partition, start := range starts[topic] {
 		if e.ends[partition] = max(e.ends[partition], start.Offset); start.Offset <= 0 {
 			continue
@@ -60,10 +63,14 @@ func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string
 		}
 		beforeMs = max(beforeMs, writtenMs+timing.Skew.Milliseconds())
 		covered = covered && start.Offset <= e.found.ends[partition]
+		settled = settled && start.Offset <= e.found.settled.ends[partition]
 	}
 	for owner := range e.expiredBeforeMs {
 		if e.expiredBeforeMs[owner] = beforeMs; covered {
 			e.expiredBeforeMs[owner] = min(beforeMs, e.found.BeforeMs[owner])
+		}
+		if settled {
+			e.expiredBeforeMs[owner] = min(e.expiredBeforeMs[owner], e.found.settled.beforeMs[owner])
 		}
 		if e.removed == e.found.Removed {
 			e.expiredBeforeMs[owner] = min(e.expiredBeforeMs[owner], e.found.ExpiredBeforeMs[owner])
@@ -87,7 +94,7 @@ func (e *extent) resume() {
 			return
 		}
 	}
-	e.whole = e.found.ThroughMs > 0
+	e.whole, e.settled = e.found.ThroughMs > 0, e.found.settled
 	e.throughMs = slices.Repeat([]int64{e.found.ThroughMs}, len(e.throughMs))
 }
 
@@ -96,12 +103,18 @@ func (e *extent) reached(r int, watermarkMs int64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.throughMs[r] = watermarkMs
+	if e.next.ends == nil {
+		e.next = front{maps.Clone(e.ends), e.beforeMs}
+	}
+	if slices.Max(e.next.beforeMs[:]) <= slices.Min(e.throughMs)+int64(timing.Ahead) { // a date lies shortly after its commit time
+		e.settled, e.next = e.next, front{}
+	}
 }
 
 func (e *extent) bookmark() bookmark {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return bookmark{ThroughMs: slices.Min(e.throughMs), BeforeMs: e.beforeMs, ExpiredBeforeMs: e.expiredBeforeMs, Removed: e.removed, ends: maps.Clone(e.ends)}
+	return bookmark{ThroughMs: slices.Min(e.throughMs), BeforeMs: e.beforeMs, ExpiredBeforeMs: e.expiredBeforeMs, Removed: e.removed, ends: maps.Clone(e.ends), settled: e.settled}
 }
 
 // include notes a publication that the topic has, or is about to be given.

@@ -120,7 +120,7 @@ func (s *Sink) recallAll(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
-	s.extent.found = s.loadBookmark(ctx)
+	s.extent.found = loadBookmark(ctx, s.kafka, s.Topic, s.subject())
 	var other string
 	var failure error
 	if err := replay(ctx, s.kafka, s.Topic, func(record *kgo.Record) {
@@ -244,11 +244,12 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 		if err != nil {
 			return err
 		}
+		resumeAt := expired.resumeAt(cursor)
 		records, passedOver := expired.sift(page, p)
 		if passedOver > 0 {
 			s.Logger.Warn("retention has removed some cells' records, so only the last of their earlier publications is written", "range", r, "passed_over", passedOver)
 		}
-		err = s.write(ctx, p, records, cursor)
+		err = s.write(ctx, p, records, resumeAt)
 		if cursor = page.Cursor; err == nil && !page.More {
 			s.extent.reached(r, page.WatermarkMs)
 			settledMs = 0
