@@ -154,6 +154,12 @@ func TestATokenThatAdmitsAFilesIdentityCanSendIt(t *testing.T) {
 	under := func(name string) []string {
 		return c.as(token, "east-1", "send", file, "--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {id: id, name: "+name+"}"))
 	}
+	fails(t, "--source-prefix file-", under("dispatch/trips")...)
+	contains(t, run(t, append(under("dispatch/trips"), "--source", "dispatch/monday")...), "1 events are stored")
+	fails(t, "would count twice", append(under("dispatch/others"), "--source", "dispatch/monday")...)
+	token = c.token("--scope", "write", "--source-prefix", "dispatch/", "--source-prefix", "others/")
+	fails(t, "--source-prefix file-", under("others/trips")...)
+	token = c.token("--scope", "write", "--source-prefix", "dispatch/", "--source-prefix", "file-")
 	contains(t, run(t, under("dispatch/trips")...), "1 events are stored")
 	fails(t, "would count twice", under("dispatch/others")...)
 	token = c.token("--scope", "write", "--any-source")

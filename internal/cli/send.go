@@ -14,7 +14,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/trace"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/platform/security"
 )
 
 const sendHelp = `Sends the events in FILE, or on standard input if FILE is -. The file has one JSON
@@ -77,15 +76,6 @@ func newSendCommand() *cobra.Command {
 		load.Grid = c.Grid()
 		load.Dial = func(ctx context.Context, region event.Region) (*client.Client, error) {
 			return connection.dial(ctx, regionValue(region.String()))
-		}
-		if id := load.Mapping.Identity; id != nil && !load.Replay {
-			config, err := connection.config()
-			if err != nil {
-				return err
-			}
-			if security.PrefixFor(config.Token, trace.DigestSource) == "" { // or else the claims go where every other run looks
-				load.ClaimPrefix = security.PrefixFor(config.Token, id.Name+"/")
-			}
 		}
 		if *deadLetters != "" {
 			letters, err := os.OpenFile(*deadLetters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

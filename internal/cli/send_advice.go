@@ -49,6 +49,9 @@ func adviseSender(err error, survey trace.Survey, result trace.Result, again str
 		return fmt.Sprintf("%s. To finish, and list the records that are refused, run:\n  %s --dead-letters dead-letters.ndjson", stored, again)
 	case errors.Is(err, trace.ErrChanged):
 		return fmt.Sprintf("%s, and no changed record was sent. To finish, put the file back as it was, and run:\n  %s", stored, again)
+	case !result.Began && client.ReasonOf(err) == client.Forbidden:
+		return stored + ". The token must admit the file's own source, even under an identity: issue one that also has --source-prefix " + trace.DigestSource +
+			", or if the file has never been sent, give it a --source that this one admits, and keep to that"
 	case !result.Began, client.ReasonOf(err) == client.IdentityReused:
 		return stored
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of USER-117 moved the claims even for a token that admits file-.
 
-**Fix.** Only a token that doesn't has them moved.
+**Fix.** Only a token that doesn't had them moved, and since [CONN-1053](CONN-1053-a-confined-token-hides-a-file.md) none has.
 
 **Cost.** None.
 

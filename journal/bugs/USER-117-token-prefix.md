@@ -6,9 +6,9 @@
 
 **Cause.** A file's claims were kept under its digest, which no prefix admits.
 
-**Fix.** They are kept under the token's prefix and the digest. The identity's own name would not do: two names would miss each other's claims.
+**Fix.** The refusal names the prefix to add, and `--source`. To keep the claims under the token's prefix was tried, and hid files: see [CONN-1053](CONN-1053-a-confined-token-hides-a-file.md).
 
-**Cost.** Tokens with different prefixes don't see each other's claims.
+**Cost.** None.
 
 **Test.** `TestATokenThatAdmitsAFilesIdentityCanSendIt`.
 

@@ -15,30 +15,43 @@ import (
 // agree sees to it that both regions get a file in one way. They can't tell each other in a cut, so only the plain way
 // needs no word from the other region. Any other is begun only once both have its claims, and neither has a rival's.
 func (w way) agree(ctx context.Context, c *client.Client) error {
-	newReplay := w.Replay && !w.StartGiven // no other run has its source yet
-	if c.ClusterName() == "" || newReplay && w.oddity() == "" {
+	if c.ClusterName() == "" || w.isNewReplay() && w.oddity() == "" {
 		return nil // version 3 can't list claims
 	}
-	agreed := stored.Claim{Source: w.file, Content: "agreed", Schemes: []string{w.name()}}
-	state, err := agreed.State(ctx, c)
-	if err != nil {
+	if renewed, err := w.renew(ctx, c); renewed || err != nil {
 		return err
 	}
-	claims, err := w.claims(ctx, c, state == stored.Ours)
-	if err != nil || w.survey.Events == 0 {
-		return err
-	} else if state == stored.Ours || newReplay {
-		return stored.Store(ctx, c, append(claims, agreed)...)
-	}
-	err = w.propose(ctx, agreed, func() error { return w.hearTwin(ctx, c) }, c)
+	err := w.propose(ctx, func() error { return w.hearTwin(ctx, c) }, c)
 	if err == errUnheard {
-		err = w.proposeToEach(ctx, agreed)
+		err = w.proposeToEach(ctx)
 	}
 	if err == errUnheard {
 		return fmt.Errorf("%w, and the file would count twice if that got it in another way, since %s: run this again once that region is back, "+
 			"or with --without-other-region if every run has this very file, mapping and program", err, w.oddity())
 	}
 	return err
+}
+
+// isNewReplay reports whether no other run can have the file's source yet.
+func (w way) isNewReplay() bool { return w.Replay && !w.StartGiven }
+
+func (w way) agreedClaim() stored.Claim {
+	return stored.Claim{Source: w.file, Content: "agreed", Schemes: []string{w.name()}}
+}
+
+// renew stores the claims of a way that needs no proposal, and reports whether this is one.
+func (w way) renew(ctx context.Context, c stored.Cluster) (bool, error) {
+	state, err := w.agreedClaim().State(ctx, c)
+	if err != nil {
+		return false, err
+	}
+	claims, err := w.claims(ctx, c, state == stored.Ours)
+	if err != nil || w.survey.Events == 0 {
+		return true, err
+	} else if state != stored.Ours && !w.isNewReplay() {
+		return false, nil
+	}
+	return true, stored.Store(ctx, c, append(claims, w.agreedClaim())...)
 }
 
 var errUnheard = errors.New("the other region is cut off and out of reach")
@@ -57,7 +70,7 @@ func (w way) hearTwin(ctx context.Context, c *client.Client) error {
 
 // propose stores the claims through each client, and then looks for those of a run at the same time.
 // It looks beforehand too, so that a refusal seldom leaves a claim.
-func (w way) propose(ctx context.Context, agreed stored.Claim, hearTwin func() error, clients ...stored.Cluster) error {
+func (w way) propose(ctx context.Context, hearTwin func() error, clients ...stored.Cluster) error {
 	look := func(c stored.Cluster) error {
 		if err := hearTwin(); err != nil {
 			return err
@@ -71,7 +84,7 @@ func (w way) propose(ctx context.Context, agreed stored.Claim, hearTwin func() e
 		}
 		return stored.Store(ctx, c, claims...)
 	}
-	settle := func(c stored.Cluster) error { return stored.Store(ctx, c, agreed) }
+	settle := func(c stored.Cluster) error { return stored.Store(ctx, c, w.agreedClaim()) }
 	for _, step := range []func(stored.Cluster) error{look, claim, look, settle} {
 		for _, c := range clients {
 			if err := step(c); err != nil {
@@ -83,7 +96,7 @@ func (w way) propose(ctx context.Context, agreed stored.Claim, hearTwin func() e
 }
 
 // proposeToEach is for a sender that reaches both sides of a cut.
-func (w way) proposeToEach(ctx context.Context, agreed stored.Claim) error {
+func (w way) proposeToEach(ctx context.Context) error {
 	if w.Dial == nil {
 		return errUnheard
 	}
@@ -105,7 +118,7 @@ func (w way) proposeToEach(ctx context.Context, agreed stored.Claim) error {
 		}
 		clients = append(clients, c)
 	}
-	return w.propose(ctx, agreed, func() error { return nil }, clients...)
+	return w.propose(ctx, func() error { return nil }, clients...)
 }
 
 var errBegunElsewhere = errors.New("the regions are cut off, and the other has begun the file, or its copies, in another way, so it could count twice: " +

@@ -155,7 +155,6 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 // A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
 	Source       string // if empty, a digest of the file, the resolution, Start and Speed
-	ClaimPrefix  string // starts that digest if the records carry their identities, so that a token admits the file's claims
 	Whole        bool   // the last line needs no newline, even with a Source: see IsWhole
 	BeingWritten bool   // another program may yet add to the file
 	Mapping      *mapping.Mapping
@@ -261,7 +260,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	return u.result, cmp.Or(u.clash, err)
 }
 
-func (l Load) source(survey Survey) string { return cmp.Or(l.Source, l.ClaimPrefix+l.identity(survey)) }
+func (l Load) source(survey Survey) string { return cmp.Or(l.Source, l.identity(survey)) }
 
 func (l Load) identity(survey Survey) string {
 	digest := sha256.Sum256(fmt.Appendln(nil, survey.Digest, l.Grid.Resolution, l.Start.UnixMilli(), l.Speed))

@@ -35,6 +35,17 @@ func wayOf(settings string) way {
 	return way{Load: Load{Mapping: m}, file: "rides"}
 }
 
+func TestEveryRunRenewsAFilesAgreement(t *testing.T) {
+	w, cluster := wayOf("events: {a: {}, b: {kind: {always: DRIVER_AVAILABLE}}}"), &forgetful{until: map[uint64]int{}}
+	w.survey.Events = 1
+	must(0, w.propose(t.Context(), func() error { return nil }, cluster))
+	for cluster.run = range 4 {
+		if !must(w.renew(t.Context(), cluster)) {
+			t.Fatalf("run %d would need the other region", cluster.run)
+		}
+	}
+}
+
 func TestEveryRunRenewsTheClaimOfAFilesReading(t *testing.T) {
 	w, cluster := wayOf("identity: {name: rides, id: id}"), &forgetful{until: map[uint64]int{}}
 	for cluster.run = range 4 {
@@ -60,7 +71,7 @@ func TestARunThatIsOvertakenIsRefusedAndTheOtherCanBeRepeated(t *testing.T) {
 	const b, c = "b: {kind: {always: DRIVER_AVAILABLE}}", "c: {kind: {always: TRIP_COMPLETED}}"
 	ways := []string{"", "events: {a: {}, " + b + "}", "events: {a: {}, " + b + ", " + c + "}", "identity: {name: one, id: id}", "identity: {name: two, id: id}"}
 	propose := func(settings string, cluster stored.Cluster) error {
-		return wayOf(settings).propose(t.Context(), stored.Claim{Content: "agreed"}, func() error { return nil }, cluster)
+		return wayOf(settings).propose(t.Context(), func() error { return nil }, cluster)
 	}
 	for _, winner := range ways {
 		for _, other := range ways {

@@ -2,14 +2,17 @@ package trace
 
 import (
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // hasWriter asks for a lease, which Linux grants to a file's owner unless it is open for writing.
 func hasWriter(file *os.File) bool {
-	if flags, _ := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); flags&unix.O_ACCMODE != unix.O_RDONLY {
-		return false // this very descriptor would be the writer
+	if isOwnWriter(file) {
+		return false
 	}
 	var system unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &system) != nil {
@@ -22,4 +25,15 @@ func hasWriter(file *os.File) bool {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
 	return err == unix.EAGAIN
+}
+
+// isOwnWriter reports whether the file was given as a descriptor that can write, which a lease would take for its writer.
+func isOwnWriter(file *os.File) bool {
+	given := file.Fd()
+	dir, name := filepath.Split(strings.Replace(file.Name(), "/dev/stdin", "/dev/fd/0", 1))
+	if number, err := strconv.Atoi(name); err == nil && (dir == "/dev/fd/" || dir == "/proc/self/fd/") {
+		given = uintptr(number)
+	}
+	flags, _ := unix.FcntlInt(given, unix.F_GETFL, 0)
+	return flags&unix.O_ACCMODE != unix.O_RDONLY
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"fmt"
 	"os"
 	"testing"
 )
@@ -13,5 +14,10 @@ func TestADescriptorIsNotItsOwnFilesWriter(t *testing.T) {
 	defer file.Close()
 	if hasWriter(file) {
 		t.Error("a temporary file that is given as stdin would be refused")
+	}
+	byName := must(os.Open(fmt.Sprint("/dev/fd/", file.Fd())))
+	defer byName.Close()
+	if hasWriter(byName) {
+		t.Error("one that is given by its descriptor's name would be refused")
 	}
 }
