@@ -133,6 +133,11 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			r.counted(9)
 		},
 		"two topics, and copies of one": func(t *testing.T) {
+			c := startCluster(t, "--ranges", "8") // the others' files would keep version 4 from beginning a topic
+			begin := func(t *testing.T) *rides {
+				b, _ := fakeBroker(t)
+				return newRides(t, c, b, 1)
+			}
 			r, other, mirror := begin(t), begin(t), begin(t)
 			r.flags, other.flags = []string{"--mapping", named("rides")}, []string{"--mapping", named("parcels")}
 			for _, r := range []*rides{r, other} {
@@ -196,21 +201,27 @@ func TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims(t *testing.T) {
 	long(t)
 	t.Parallel()
 	old := buildCommit(t, "263c8dce")
-	c := startCluster(t, "--ranges", "8")
-	k, other := newCopied(t, c), newCopied(t, c)
 	detailed := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, id: [cell, [id, number]]}")}
-	k.add(1, time.Now(), false)
-	original := k.sourceOf(old, detailed...)
-	k.readBy(1, original)
-	other.add(1, time.Now(), false)
+	begin := func() (k, other *copied, original *rideSource) {
+		c := startCluster(t, "--ranges", "8")
+		k, other = newCopied(t, c), newCopied(t, c)
+		k.add(1, time.Now(), false)
+		original = k.sourceOf(old, detailed...)
+		k.readBy(1, original)
+		other.add(1, time.Now(), false)
+		return k, other, original
+	}
+	_, other, _ := begin()
 	other.readBy(1, other.source(detailed...))
 
 	// That version has read the mirror's own records by offset, and would refuse the next.
+	k, other, original := begin()
 	k.addToMirrorAlone(time.Now())
 	mirror := k.mirror.sourceOf(old, k.wrong...)
 	k.readBy(2, mirror)
-	k.mirror.committed((&pipeline{cluster: c}).group(west))
+	k.mirror.committed((&pipeline{cluster: k.cluster}).group(west))
 	mirror.stop()
+	other.readBy(1, other.source(append(detailed, "--distinct-from", "version-4")...))
 	k.add(3, time.Now(), true)
 	k.readBy(5, original)
 	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(k.wrong...)...)
