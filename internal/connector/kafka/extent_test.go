@@ -57,7 +57,7 @@ func TestRetentionOfWhatCameBeforeABacklogCostsNoneOfThat(t *testing.T) {
 		for _, r := range caughtUp {
 			e.reached(r, nowMs)
 		}
-		return e.bookmark().save(t.Context(), kafka, "prices", "subject")
+		return cmp.Or(err, e.bookmark().save(t.Context(), kafka, "prices", "subject"))
 	}
 	err := cmp.Or(run(100_000, 0, 1), run(500_000, 0))
 	_, deleted := kadm.NewClient(kafka).DeleteRecords(t.Context(), kadm.Offsets{"prices": {0: {At: 1}}})
