@@ -1150,7 +1150,7 @@ components:
                 growing:
                     type: boolean
                     description: |-
-                        Abandoned nodes may only be cut off, and still acknowledge events. So through_ms follows the watermark,
+                        Nodes that were abandoned or replaced may only be cut off, and still acknowledge events. So through_ms follows the watermark,
                          until they are heard again or "region abandon --destroyed" is given.
             description: |-
                 Commit times that a region has given up, in "region abandon", a rebuild or a restore. What it acknowledged
@@ -2304,7 +2304,7 @@ components:
                     type: array
                     items:
                         type: string
-                    description: The nodes that have not been heard since "twinsurge region abandon", for which this log's gap is growing.
+                    description: The nodes that don't answer at the addresses that they had before an abandon, a rebuild or a restore, for which this log's gap is growing.
                 leap_in_doubt_ms:
                     type: string
                     description: The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.

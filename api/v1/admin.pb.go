@@ -1037,7 +1037,7 @@ type ShardStatus struct {
 	Resumed bool `protobuf:"varint,234,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// As in Status, for this log and its twin.
 	Gaps []*Gap `protobuf:"bytes,235,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	// The nodes that have not been heard since "twinsurge region abandon", for which this log's gap is growing.
+	// The nodes that don't answer at the addresses that they had before an abandon, a rebuild or a restore, for which this log's gap is growing.
 	Unheard []string `protobuf:"bytes,470,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// The log's time has leapt by so much, as after an outage of both regions, and multipliers are partial until events bear the new time.
 	LeapInDoubtMs int64 `protobuf:"varint,236,opt,name=leap_in_doubt_ms,json=leapInDoubtMs,proto3" json:"leap_in_doubt_ms,omitempty"`

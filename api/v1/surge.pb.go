@@ -1213,7 +1213,7 @@ type Gap struct {
 	// An operator has accepted counts that hold events which the logs had lost, by "region abandon --lost-entries". Those of this gap
 	// that are or were sent again may count twice. That stays in the totals, so a read of cells lists such a gap for good.
 	MayCountTwice bool `protobuf:"varint,5,opt,name=may_count_twice,json=mayCountTwice,proto3" json:"may_count_twice,omitempty"`
-	// Abandoned nodes may only be cut off, and still acknowledge events. So through_ms follows the watermark,
+	// Nodes that were abandoned or replaced may only be cut off, and still acknowledge events. So through_ms follows the watermark,
 	// until they are heard again or "region abandon --destroyed" is given.
 	Growing       bool `protobuf:"varint,6,opt,name=growing,proto3" json:"growing,omitempty"`
 	unknownFields protoimpl.UnknownFields

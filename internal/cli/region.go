@@ -173,8 +173,15 @@ That takes at least 30 s. A twin that is dormant, as after a restore, is opened 
 			}
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), rebuildCaution)
-		return confirmed(cmd, cluster.Rebuild(ctx, lost, *after, progressTo(cmd)),
-			"%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
+		if err := cluster.Rebuild(ctx, lost, *after, progressTo(cmd)); err != nil {
+			return err
+		}
+		for _, region := range cluster {
+			if status, err := region.Status(ctx); err == nil {
+				printUnheard(cmd.ErrOrStderr(), status)
+			}
+		}
+		return confirmed(cmd, nil, "%s has caught up with %s. 'twinsurge compare' checks every cell.", lost, lost.Twin())
 	})
 }
 

@@ -139,9 +139,7 @@ func printSummary(out io.Writer, s *apiv1.Status) {
 			span(s.NowMs-gap.ThroughMs), gap.Region, gap.AfterMs, gap.ThroughMs, either(gap.OpenEnded, ", and so may any ack from before then with a later commit_ms", ""),
 			either(gap.MayCountTwice, "; resends may count twice", ""))
 	}
-	if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
-		fmt.Fprintf(out, "a gap grows while nodes may still run a log that was given up, at the addresses that they had then; if those are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
-	}
+	printUnheard(out, s)
 	printSettings(out, s.Settings)
 	fmt.Fprintf(out, "policy version %d, %d caps in force, prices kept for %s\n", s.PolicyVersion, s.CapsInForce, span(s.NowMs-s.HistoryFromMs))
 	for _, move := range s.Moves[:min(len(s.Moves), movesShown)] {
@@ -203,4 +201,10 @@ func printShards(out io.Writer, s *apiv1.Status) {
 			age(s.NowMs, shard.TwinClosedMs), size(shard.LogBytes), size(shard.BacklogBytes), state)
 	}
 	t.flush()
+}
+
+func printUnheard(out io.Writer, s *apiv1.Status) {
+	if unheard := strings.Join(operator.Unheard(s), " "); unheard != "" {
+		fmt.Fprintf(out, "a gap grows while nodes may still run a log that was given up, at the addresses that they had then; if those are gone for good, end it with: twinsurge region abandon --destroyed --region %s %s\n", s.Region, unheard)
+	}
 }
