@@ -58,13 +58,16 @@ func (r *run) namesOfEvents(cell event.Cell) (names []string) {
 
 // The west is destroyed, and the east's first log goes on from a replica that missed the declarations. The second log has their event.
 func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
-	for name, restart := range map[string]bool{"nodes remember": false, "all restart": true} {
+	for name, c := range map[string]struct{ restart, oneDown bool }{"nodes remember": {}, "all restart": {restart: true}, "a node stays down": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 1, func(s *shape) {
 				slowClimbsUnwitnessed(s)
 				s.nodes = 6
 				s.cluster.Shards = 2
 				s.cluster.Ranges = 8
+				if c.oneDown { // the rebuild needs every replica of a range that has strayed
+					s.cluster.Ranges = 1
+				}
 			}, func(r *run, east, west *region) {
 				first := east.servers(east.plan.LogNodes(0))
 				first[0].Kill()
@@ -74,7 +77,7 @@ func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
 
 				r.ledger.LoseRegion(west.id, r.Elapsed())
 				west.wipe()
-				if restart {
+				if c.restart {
 					for _, n := range east.present() {
 						if n.Kill(); !slices.Contains(first, n) {
 							n.start()
@@ -87,12 +90,24 @@ func TestEventsThatOutliveTheirDeclarationKeepItsNumber(t *testing.T) {
 				for _, n := range west.present() {
 					n.start()
 				}
-				r.await(r.unhealthy)
-
-				r.await(func() error { // with no further declaration
+				named := func() error { // with no further declaration
 					_, err := west.find(west.replicasOf(cell)[0]).settings.Current().Signals.Find("eta")
 					return err
-				})
+				}
+				if c.oneDown {
+					r.pass(15 * time.Second) // the override is still dormant
+					idle := slices.DeleteFunc(east.present(), func(n *server) bool {
+						return slices.Contains(east.plan.Holders(0), n.Name)
+					})[0]
+					idle.Kill()
+					release := idle.hold()
+					r.pass(time.Minute)
+					r.await(named)
+					release()
+				}
+				r.await(r.unhealthy)
+
+				r.await(named)
 				west.declareBoth("rating")
 				r.pass(20 * time.Second) // for the ranges that read the lost entries to be compared
 				if got := r.namesOfEvents(cell); !slices.Equal(got, []string{"eta"}) {

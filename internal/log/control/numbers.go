@@ -64,7 +64,11 @@ func (r *Registrar) restoreNames(at register.Stamp) {
 	if !r.mayLackNames() {
 		return
 	}
-	if named := catalog.Named(r.numbers.inBothRegions()); catalog.Lacks(r.draft.Catalog(), named, r.Cluster) {
+	named := catalog.Dated(r.numbers.own, r.Cluster) // a node that is down could add nothing to those
+	if all := r.numbers.inBothRegions(); all != nil {
+		named = catalog.Named(all)
+	}
+	if catalog.Lacks(r.draft.Catalog(), named, r.Cluster) {
 		r.redraft(catalog.Propose(r.draft, nil, named, r.Cluster, at), nil)
 	}
 }

@@ -26,7 +26,7 @@ const maxRequestsWaiting = 1024
 //
 // Invariants:
 //   - draft is the tip's register and what the next entry adds.
-//   - No signal or product is proposed until both regions' leaders know every number that their ranges use,
+//   - No new signal or product is proposed until both regions' leaders know every number that their ranges use,
 //     and, if a declaration may have been lost, that any member remembers.
 //   - A record that leaves the draft is archived by the same entry.
 //   - A request is answered only after an entry that was proposed after the request came (asserted as far as it has been carried out).

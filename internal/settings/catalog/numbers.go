@@ -63,6 +63,21 @@ func Named(n *pb.Numbers) *pb.Numbers {
 	return named
 }
 
+// Dated returns the numbers before the first that lacks its name, or the time of its declaration.
+func Dated(n *pb.Numbers, founding *settings.Cluster) *pb.Numbers {
+	dated := JoinNumbers(n, nil)
+	if i := slices.IndexFunc(dated.Signals, func(s *apiv1.PutSignalRequest) bool { return dated.SignalsMs[s.GetName()] == 0 }); i >= 0 {
+		dated.Signals = dated.Signals[:i]
+	}
+	undated := func(name string) bool {
+		return dated.ProductsMs[name] == 0 && !slices.Contains(founding.Products, name)
+	}
+	if i := slices.IndexFunc(dated.Products, undated); i >= 0 {
+		dated.Products = dated.Products[:i]
+	}
+	return dated
+}
+
 func joinNamed[T any](a, b []T, name func(T) string) []T {
 	joined := slices.Clone(a)
 	for i, item := range b {
