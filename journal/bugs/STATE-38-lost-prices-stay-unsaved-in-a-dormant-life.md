@@ -23,9 +23,12 @@ If one replica alone kept it, a move of that replica before the rebuild drops it
 `TestPricesThatNoDiskKeptAreInADeclaredGap` shows that no replica's watermark passes such a price before its gap is declared. But only scans gave the gap: a cell's list lacked the price, and `at_ms` gave the one before, both as final. They now name it too.
 To call them `partial` would have had clients wait for what never comes.
 
-**A move now waits** while only outgoing replicas report that they have strayed (`planner/ranges.go`), since a rebuild recalls prices from listed replicas alone. So the removal of such a node waits until the range is cleared or rebuilt.
-`TestAMoveKeepsTheLastReplicaThatHasReadLostEntries` shows it in the planner alone. A replica that is down, or has yet to learn of the override, reports nothing and is still dropped. So is one whose counts were cleared, or beside another that strayed less far.
+**A move now waits** (`planner/ranges.go`), since a rebuild recalls prices from listed replicas alone. At first it waited only if none but outgoing replicas reported that they had strayed.
+That still dropped one that was down, had yet to learn of the override, had been cleared, or stood beside another that strayed less far.
+So it keeps any that has strayed, and all of them while the range's log is dormant or either region lacks prices. The cost is that the removal of a running node waits as long. A node that is down can still be removed.
+`TestAMoveKeepsTheLastReplicaThatHasReadLostEntries` shows it in the planner alone, and three of its cases fail under the first rule.
 
-**Open** are those, and the restart. That needs each step on a range's disk before it is given out, which was not built. `TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the restart, where no disk or process that is left has the price.
+**Open** is the restart. That needs each step on a range's disk before it is given out, which was not built. It would put a second sync before every price, and the same loss would follow if that disk were abandoned too.
+`TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the restart, where no disk or process that is left has the price.
 
 **Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.

@@ -70,11 +70,20 @@ func (r *round) finishMove(i int) {
 	}
 }
 
-// dropsLostPrices reports whether only outgoing replicas have read entries that a log has lost.
-// They may have the last copy of some prices, and a rebuild recalls those from the listed replicas alone.
+// dropsLostPrices reports whether an outgoing replica may have the last copy of prices that their log has lost.
+// A rebuild recalls those from the listed replicas alone. One that is down, or has yet to learn of the loss, reports nothing, so the log's word counts too.
+// Only an operator gives up one that is down, by removing its node.
 func (r *round) dropsLostPrices(i int, outgoing []string) bool {
-	strayed := func(name string) bool { return r.copyOn(name, i).GetStrayedMs() != 0 }
-	return slices.ContainsFunc(outgoing, strayed) && !slices.ContainsFunc(r.next.Ranges[i].Goal[:replicas], strayed)
+	if len(outgoing) == 0 {
+		return false
+	}
+	log := r.leaders()[event.Range(i).LeaseShard(r.cfg.Shards)]
+	unmended := log.GetDormant() != "" || len(log.GetLackingPrices())+len(log.GetForgetful()) > 0
+	return slices.ContainsFunc(outgoing, func(name string) bool {
+		n := r.byName[name]
+		givenUp := n == nil || n.Draining && n.report == nil
+		return unmended && !givenUp || r.copyOn(name, i).GetStrayedMs() != 0
+	})
 }
 
 // unready returns the nodes of a range's goal that could not yet take their places.

@@ -11,12 +11,19 @@ import (
 func TestAMoveKeepsTheLastReplicaThatHasReadLostEntries(t *testing.T) {
 	for _, c := range []struct {
 		strayed map[string]int64
+		log     *apiv1.ShardStatus
 		kept    bool
-	}{{nil, false}, {map[string]int64{"d": 5}, true}, {map[string]int64{"b": 5, "d": 5}, false}} {
+	}{
+		{nil, &apiv1.ShardStatus{Role: leader}, false},
+		{map[string]int64{"d": 5}, &apiv1.ShardStatus{Role: leader}, true},
+		{map[string]int64{"b": 5, "d": 5}, &apiv1.ShardStatus{Role: leader}, true},
+		{nil, &apiv1.ShardStatus{Role: leader, Dormant: apiv1.DormantSettling}, true},
+		{nil, &apiv1.ShardStatus{Role: leader, LackingPrices: []string{"east"}}, true},
+	} {
 		pl := New(Config{Shards: 1, Ranges: 1}, 0)
 		for _, name := range []string{"a", "b", "c", "d"} {
 			held := &apiv1.RangeCopy{State: serving, CheckpointMs: 1, StrayedMs: c.strayed[name]}
-			pl.Observe(Report{Member: plan.Member{Name: name}, Version: 1, Cores: 2, Ranges: []*apiv1.RangeCopy{held}}, 0)
+			pl.Observe(Report{Member: plan.Member{Name: name}, Version: 1, Cores: 2, Shards: []*apiv1.ShardStatus{c.log}, Ranges: []*apiv1.RangeCopy{held}}, 0)
 		}
 		p, _ := pl.Next(nil, 0)
 		p.Ranges[0] = plan.Range{Replicas: []string{"a", "b", "d"}, Keepers: []string{"c"}, Goal: []string{"a", "b", "c"}}
