@@ -5,7 +5,7 @@ Found by [the long checks](../runs/long-checks.md#seeds) at 6dc3156d. Later chan
 | seeds | what | state |
 |---|---|---|
 | 1512003311, 513009294 | [LOG-52](LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) | Fixed; that file has the cost and the test |
-| 513009214, and perhaps 1513015790 | [LOG-901](LOG-901-an-added-log-waits-for-lost-entries.md) | Open, with a marked test |
+| 513009214, and perhaps 1513015790 | [LOG-901](LOG-901-an-added-log-waits-for-lost-entries.md) | Fixed |
 | 513013785 | The east's added log has paired, and the west's empty replicas elect no leader | Not traced; no test |
 | 1513007445, 1512011813 | [JUDGE-18](JUDGE-18-two-histories-left-unsettled.md) | Not changed |
 | 12012708 | [JUDGE-19](JUDGE-19-a-duplicate-acknowledged-in-a-gap.md) | Not changed |

@@ -25,17 +25,24 @@ func (r *round) addShards() {
 	if counted != 0 { // a restore takes back the logs that were added after its backup
 		p.Adding = max(p.Adding, len(p.Shards)-counted)
 	}
-	if !r.wouldFindAnyLog() {
+	enough := len(r.open) >= r.logReplicas()
+	// The rebuild of a twin that has more logs waits for these, so two nodes found them and keep a seat for a third.
+	awaited := leaders[0].GetPairing() == "twin_lost" && 2*len(r.open) > plan.Copies && len(r.nodes) >= plan.Copies
+	if !r.wouldFindAnyLog() || !enough && !awaited {
 		return
 	}
 	for i := p.OpenShards(); i < len(p.Shards); i++ {
-		if leaders[i] == nil {
+		if leaders[i] == nil && enough {
 			r.replaceFounders(i)
 		}
 	}
 	for wanted := r.wantedShards(); len(p.Shards) < wanted; p.Adding++ {
 		begun, empty := r.holders(len(p.Shards))
-		p.Shards = append(p.Shards, r.placeOn(slices.Concat(begun, empty)))
+		nodes := slices.Concat(begun, empty)
+		if !enough {
+			nodes = union(nodes, []string{r.open[0].Name})
+		}
+		p.Shards = append(p.Shards, r.placeOn(nodes))
 		r.window.ordered = true
 	}
 }
@@ -61,7 +68,7 @@ func (r *round) wouldFindAnyLog() bool {
 			silent++
 		}
 	}
-	return !r.listening() && silent < plan.Copies && len(r.open) >= r.logReplicas()
+	return !r.listening() && silent < plan.Copies
 }
 
 func (r *round) wantedShards() (wanted int) {
@@ -97,8 +104,8 @@ func (r *round) placeOn(nodes []string) plan.Shard {
 	if len(nodes) == 0 {
 		return plan.Shard{}
 	}
-	for i := 0; len(nodes) < plan.Copies; i++ {
-		nodes = union(nodes, []string{r.open[i].Name})
+	for others := slices.Concat(r.open, r.nodes); len(nodes) < plan.Copies; others = others[1:] {
+		nodes = union(nodes, []string{others[0].Name})
 	}
 	chosen := slices.Clip(nodes[:plan.Copies])
 	return plan.Shard{Nodes: chosen, Founders: chosen, Leaving: without(nodes, chosen...)}

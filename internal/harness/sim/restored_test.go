@@ -107,11 +107,12 @@ func TestARebuildOfDisksFromBetweenTwoRestoresRenamesNothing(t *testing.T) {
 }
 
 func TestOldDisksGiveUpTheEventsOfALogThatARestoreTookBack(t *testing.T) {
-	t.Run("and that is gone", func(t *testing.T) { returnWithALog(t, false) })
-	t.Run("and that was added again", func(t *testing.T) { returnWithALog(t, true) })
+	t.Run("and that is gone", func(t *testing.T) { returnWithALog(t, false, false) })
+	t.Run("and that was added again", func(t *testing.T) { returnWithALog(t, true, false) })
+	t.Run("while a node of the other region is down", func(t *testing.T) { returnWithALog(t, false, true) })
 }
 
-func returnWithALog(t *testing.T, addedAgain bool) {
+func returnWithALog(t *testing.T, addedAgain, oneDown bool) {
 	scenario(t, 1, func(s *shape) { fourRanges(s); s.cluster.Shards = 1; s.growth = 1 }, func(r *run, east, west *region) {
 		const hugeFare = 1 << 31
 		grow := func() {
@@ -129,6 +130,14 @@ func returnWithALog(t *testing.T, addedAgain bool) {
 		east.restoreFrom(backup)
 		if addedAgain {
 			grow()
+		}
+		if oneDown {
+			down, since := east.nodes[2], r.Now()
+			down.Kill()
+			rebuilt := func(s *apiv1.ShardStatus) bool {
+				return s.Shard == 1 && s.Refilled && s.Pairing == "paired" && s.ClosedMs > int64(since)
+			}
+			r.when(func() bool { return slices.ContainsFunc(west.shards(), rebuilt) }, down.hold())
 		}
 		west.returnOn(putBack)
 		for _, g := range r.regions {

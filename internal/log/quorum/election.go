@@ -141,7 +141,18 @@ func (g *Group) belowFloor() bool { return g.log.Last().Before(g.log.State().Flo
 func (g *Group) quorumIsEmpty(c *campaign) bool {
 	voters := slices.Compact(slices.Sorted(slices.Values(c.rosters[1].nodes(true))))
 	empty := slices.DeleteFunc(slices.Clone(voters), func(node string) bool { return !c.answers[node].GetEmpty() })
-	return len(empty) > len(voters)/2 && g.machine.Standing() >= quorumpb.Standing_STANDING_PAIRED
+	if len(empty) <= len(voters)/2 || g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED {
+		return false
+	}
+	uncounted, _ := g.uncounted()
+	return !uncounted
+}
+
+func (g *Group) uncounted() (uncounted, awaited bool) {
+	if g.host.Uncounted == nil {
+		return false, false
+	}
+	return g.host.Uncounted()
 }
 
 func (g *Group) seekElection() {

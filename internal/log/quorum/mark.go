@@ -37,6 +37,9 @@ type Host struct {
 	Inspect func(data []byte) (event.Millis, Scope)
 	// Adding reports whether the log was added to a running cluster, where no operator attends its founding, and has yet to open. It may be nil.
 	Adding func() bool
+	// Uncounted reports whether such a log is known to have taken no event that the cluster reads, on this disk or any other,
+	// and if so, whether a rebuild awaits it. To ask may send messages, so the answer can come on a later call. It may be nil.
+	Uncounted func() (uncounted, awaited bool)
 }
 
 // mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.

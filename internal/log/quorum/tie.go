@@ -94,7 +94,7 @@ func (s respondents) breaksTie(recent []roster) bool {
 
 // breakTie stops a survey from waiting for nodes that it can safely do without.
 func (g *Group) breakTie(c *campaign) {
-	if c.term != 0 || c.forks() || c.mayGiveUp || g.mayHaveLostSoleCopy(c) {
+	if c.term != 0 || c.override() || c.mayGiveUp || g.mayHaveLostSoleCopy(c) {
 		return
 	}
 	var willing, silent []string
@@ -108,6 +108,14 @@ func (g *Group) breakTie(c *campaign) {
 		default:
 			return
 		}
+	}
+	if c.forks() { // a founding, in which only the host can know that the silent hold nothing
+		if len(silent) > 0 && len(silent) <= len(willing) {
+			if _, awaited := g.uncounted(); awaited {
+				c.electors, c.absent = willing, silent
+			}
+		}
+		return
 	}
 	respondents, voters := g.respondents(c), slices.Concat(c.rosters[1:]...).nodes(true)
 	absent := slices.DeleteFunc(slices.Clone(silent), func(node string) bool { return !slices.Contains(voters, node) })

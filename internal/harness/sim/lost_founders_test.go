@@ -13,7 +13,8 @@ import (
 )
 
 func TestAnAddedLogOpensThoughOnlyOneFounderStillHasItsEntries(t *testing.T) {
-	showBug(t, "LOG-901", "^stuck: .* takes events in 1 of 3 logs.*lost_entries", growable, func(r *run, east, _ *region) {
+	struck := false
+	scenario(t, 3, growable, func(r *run, east, _ *region) {
 		var voter *server
 		var last *quorumpb.Envelope
 		pledged := false
@@ -36,6 +37,7 @@ func TestAnAddedLogOpensThoughOnlyOneFounderStillHasItsEntries(t *testing.T) {
 				return
 			}
 		}
+		struck = true
 		east.bad = east.leaderOf(1)
 		leader := east.spoil()
 		leader.Kill()
@@ -44,4 +46,7 @@ func TestAnAddedLogOpensThoughOnlyOneFounderStillHasItsEntries(t *testing.T) {
 		release()
 		r.useAddedLogs()
 	})
+	if !struck {
+		t.Error("no seed paired the log without one founder")
+	}
 }
