@@ -211,7 +211,7 @@ Two that were untraced are stuck in an added log. In 1513015790 one replica repo
 | [LOG-51](bugs/LOG-51-a-forgotten-copy-behind-another-history.md) | a range stayed down behind checkpoints of another history | Fixed |
 | [LOG-52](bugs/LOG-52-a-checkpoint-of-logs-that-a-restore-took-back.md) | A rebuild waits for a checkpoint of logs that a restore took back | Fixed |
 | [LOG-55](bugs/LOG-55-an-added-logs-founder-stays-astray.md) | A founder of an added log stays astray | Fixed |
-| [LOG-56](bugs/LOG-56-a-rebuild-beside-two-histories.md) | A rebuild beside two histories stops the region | Open |
+| [LOG-56](bugs/LOG-56-a-rebuild-beside-two-histories.md) | A rebuild beside two histories stops the region | Fixed |
 | [LOG-57](bugs/LOG-57-keepers-copy-another-historys-checkpoint.md) | Keepers copy a checkpoint of another history over their own | Open |
 | [LOG-58](bugs/LOG-58-a-later-unopened-stray-waits.md) | A later stray of an added log waits, though it never opened | Open |
 | [PRICE-30](bugs/PRICE-30-a-tail-from-before-a-restore-lacks-its-names.md) | a tail from before a restore didn't know its own names | Fixed |

@@ -21,4 +21,7 @@ With the new rules the model holds over 17 million states with a mark left behin
 
 **Tests.** `TestTwoOfThreeOutliveACrashAtAnyMomentOfTheirElection` and `TestTwoOfThreeGoOnIfTheThirdDiesAfterAllHavePledged`. `TestAReplicaThatHasPledgedRevivesNoRosterWithOneThatHasNot` guards the other side. The first script passed five times of five.
 
+**Considered, and neither built nor modelled.** The winner could commit its first roster only once every elector has it. A pledger that lacks the roster would then prove that nothing was committed.
+But a roster that is only proposed could no longer end the one before it. After a reboot, two of three would then wait for a third that dies between its pledge and that entry, which they now outlive. That moves the window, and doesn't close it.
+
 **What is left has a marked test.** `TestTwoOfThreeGoOnIfTheirCandidateDiesWhenOneHasPledged`.

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -129,29 +128,4 @@ func (g *region) copyDisks() (putBack func()) {
 		}
 		g.watchHistory(15 * time.Second)
 	}
-}
-
-// The frozen nodes held no election, so the override doesn't give way to their log, which the twin still takes for the right one.
-func TestARebuildBesideASecondHistoryLeavesTheRegionServing(t *testing.T) {
-	showBug(t, "LOG-56", "^the rebuild has left the east without a log$", func(s *shape) { calmRegions(3, 2)(s); s.sendEvery = 100 * ms }, func(r *run, east, _ *region) {
-		survivor, heal := east.overrideApart()
-		heal()
-		r.pass(5 * time.Second)
-		serves := func(s *apiv1.ShardStatus) bool { return s.Role == "leader" && s.Pairing == "paired" && s.Dormant == "" }
-		if status := east.status(); len(status.Shards[0].LaterHistoryOn) == 0 || !slices.ContainsFunc(east.shards(), serves) {
-			r.fail(fmt.Errorf("no log serves beside a second history: %v", east.shards()))
-		}
-		for range 60 {
-			east.attendRebuild()
-			r.pass(time.Second)
-		}
-		served := slices.ContainsFunc(east.shards(), serves)
-		survivor.restore(diskCopy{})
-		survivor.start()
-		east.unattended = false
-		if r.converge(); !served {
-			_, _, lost := r.ledger.Check()
-			r.fail(errors.Join(lost, errors.New("the rebuild has left the east without a log")))
-		}
-	})
 }

@@ -15,8 +15,6 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"time"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 var (
@@ -53,14 +51,6 @@ func TestSeeds(t *testing.T) {
 		result := runSeed(t, seed)
 		if *trace {
 			fmt.Printf("trace\t%d\t%016x\t%v\n", seed, result.Trace, result.Elapsed)
-		}
-		if seed == 566 && *until == "" {
-			bug, symptom := known.ByChance(t, "LOG-59"), regexp.MustCompile(`(?s)^stuck: .*earlier_history_on[^
-]*resumed:true`)
-			if symptom.MatchString(fmt.Sprint(result.Err)) {
-				bug.Errorf("seed %d: %.40v", seed, result.Err)
-				result.Err = nil
-			}
 		}
 		if result.Err != nil && regexp.MustCompile(*until).MatchString(result.Err.Error()) {
 			t.Errorf("seed %d: %v", seed, result.Err)

@@ -33,6 +33,13 @@ func (g *Group) mayLeaveFor(theirs rival) bool {
 	return handedOver && g.unelected() && g.filesSuffice(theirs) || g.dispensable(theirs)
 }
 
+// holdsUpRebuild reports whether most of this log's voters have gone over to a rival that the twin has refused.
+// That log takes no files until it is rebuilt, for which it may need this replica, and this one can elect no leader. So the files wait.
+func (g *Group) holdsUpRebuild(theirs rival) bool {
+	gone := func(m member) bool { return g.rivals[m.node].Term == theirs.Term }
+	return theirs.verdict == quorumpb.Verdict_VERDICT_REFUSED && g.wanted() && g.filesSuffice(theirs) && mostNodes([]roster{g.logRoster}, gone)
+}
+
 // filesSuffice reports whether the log's entries have all that a rival may lack.
 // A twin that has since been rebuilt from the rival's log may have lost what it confirmed, and what this log has trimmed.
 func (g *Group) filesSuffice(theirs rival) bool {

@@ -74,7 +74,7 @@ func (g *Group) meet(from string, theirs rival) {
 	blank := g.machine.Standing() < quorumpb.Standing_STANDING_PAIRED && state.Floor == wal.ID{}
 	switch {
 	case g.wentOnBeside(theirs):
-		if g.displacedBy(theirs) && g.mayLeaveFor(theirs) || g.unelected() && g.inForce(theirs) && g.dispensable(theirs) {
+		if g.displacedBy(theirs) && g.mayLeaveFor(theirs) || g.unelected() && g.inForce(theirs) && (g.dispensable(theirs) || g.holdsUpRebuild(theirs)) {
 			g.join(theirs)
 		}
 	case g.outlivedBy(theirs) && g.displacedBy(theirs) && g.mayLeaveFor(theirs):
@@ -150,10 +150,15 @@ func (g *Group) electedSince(theirs rival) bool {
 	return !decodeAncestry(theirs.said.GetStarts()).hasEra(era)
 }
 
-// outlivedBy reports whether this log comes of one or more overrides, and a rival leads an earlier log that has been elected since the two parted.
+// outlivedBy reports whether this log comes of one or more overrides, and a rival leads an earlier log that has been elected since the two parted,
+// or that the twin has kept as it refused this one. Replicas that were only frozen go on with no election.
 func (g *Group) outlivedBy(earlier rival) bool {
 	ours := g.log.State().Lineage
 	era := earlier.leads / eraTerms
+	if earlier.verdict == quorumpb.Verdict_VERDICT_ADMITTED && g.machine.Verdict() == quorumpb.Verdict_VERDICT_REFUSED &&
+		earlier.Term < ours.Term && ours.Overrides > earlier.Overrides {
+		return true
+	}
 	if ours.Parent == earlier.Term {
 		return ours.Overrides > earlier.Overrides && era > ours.Fork.Term/eraTerms
 	}
@@ -264,6 +269,16 @@ func (g *Group) earlierHistories() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.rivals)), func(node string) bool {
 		return g.wanted() || g.rivals[node].leads == 0 || g.rivals[node].Term >= g.log.State().Lineage.Term
 	})
+}
+
+// LaterLeader returns a node that leads a later history than this replica's, or "".
+func (g *Group) LaterLeader() string {
+	for _, node := range slices.Sorted(maps.Keys(g.rivals)) {
+		if r := g.rivals[node]; r.leads != 0 && r.Term > g.Lineage() {
+			return node
+		}
+	}
+	return ""
 }
 
 // herald shows a leader to the planned nodes that its roster lacks. One that is in another running log would never ask.

@@ -68,6 +68,9 @@ func (l *leader) adoptTwin(e *shardpb.Entry, order *shardpb.Order) {
 
 // prepareRebuild carries out an order to drain this log, or to start it over.
 func (l *leader) prepareRebuild(order *shardpb.Order) (done bool, refused string) {
+	if rival := l.group.LaterLeader(); rival != "" && l.Admitted() && l.tip.Open() { // the refill would wait for that one to be emptied too
+		return false, "it serves beside a second history on " + rival + ", which must be settled first; see 'twinsurge status'"
+	}
 	var p recovery.Preparation
 	if l.tip.Open() {
 		p = l.recovery.Prepare(order, l.recoveryInputs(), l.backlog(), l.aheadBy() > 0, len(l.group.Status().Voters))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
 // In these tests an operator resumes abandoned nodes, so both sides of an override acknowledge events.
@@ -131,5 +132,45 @@ func TestDisksThatArePutBackAndRefusedLeaveAGap(t *testing.T) {
 		if l := w.leader(region); !declares(l, lost) {
 			t.Errorf("events at %d were lost, and the %v declares %v", lost, region, l.ledger.Recovery().Gaps)
 		}
+	}
+}
+
+// LOG-59. The other two go back to disks from before the resume, and abandon it. If the twin refuses those, their rebuild needs its disk.
+func TestTheOnlyReplicaThatRemembersAResumeRejoinsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for name, crossed := range map[string]int{"admitted": 0, "refused": 5} {
+		t.Run(name, func(t *testing.T) {
+			w := newTwins(t, 1)
+			old := w.backUp(east)
+			if crossed > 0 {
+				w.send(east, []event.Span{span("s", 0, crossed)})
+				w.settle()
+			}
+			w.cut = true
+			w.restart(east)
+			w.resume(east)
+			w.send(east, []event.Span{span("s", crossed, 10)})
+			w.Run(time.Second)
+			a, b, c := w.nodes[east][0], w.nodes[east][1], w.nodes[east][2]
+			w.kill(c)
+			w.swap(a, old[0])
+			w.swap(b, old[1])
+			w.Run(5 * time.Second)
+			a.group.Abandon([]string{"c"}, nil)
+			b.group.Abandon([]string{"c"}, nil)
+			w.cut = false
+			w.Run(time.Minute)
+			w.start(c)
+			if w.awaitVote(c); crossed > 0 {
+				if !w.startsOver(east) {
+					t.Fatalf("the log doesn't start over: %v", w.leader(east).Status())
+				}
+				w.refill(east)
+			}
+			if w.Run(time.Minute); crossed > 0 {
+				w.takeBack(&shardpb.TakeBack{Id: 1}, c)
+			}
+			w.wantSalvaged(west, 10)
+		})
 	}
 }

@@ -369,3 +369,20 @@ func TestAFurtherOverrideFromAnEmptyDiskJoinsTheLogThatTheTwinAdmits(t *testing.
 	w.sendTo(w.abandoned, span("s", 0, 10))
 	w.awaitOneLog(w.abandoned[0])
 }
+
+// With no event, the twin has no reason to refuse the override, and that has none to give way.
+func TestALogThatServesIsNotEmptiedBesideAnOverride(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	c := w.nodes[east][2]
+	w.Lose = func(from, to actor.Addr, _ proto.Message) bool { return (from == c.addr) != (to == c.addr) }
+	w.kill(c)
+	w.goOnAlone(c)
+	w.Lose = nil
+	if w.Run(5 * time.Second); c.leader == nil {
+		t.Fatal("the override has no leader")
+	}
+	if w.nodes[east] = w.nodes[east][:2]; w.startsOver(east) {
+		t.Error("the log that served has started over")
+	}
+}
