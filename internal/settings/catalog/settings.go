@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
+
+	"github.com/cespare/xxhash/v2"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -24,6 +27,9 @@ func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *s
 	case len(in.GetSettings()) == 0:
 		return 0, refusal.New(refusal.Invalid, `settings: there are none: give some, as in {"settings": {"price-history": "72h"}}`)
 	case slices.Contains(c.SettingsRequests, in.RequestId):
+		if !slices.Contains(c.SettingsRequests, digestOf(in)) && len(differenceOf(c.Settings, values, founding).names) > 0 {
+			return 0, refusal.New(refusal.Conflict, "request_id: it has been used for another change of settings; draw a new one")
+		}
 		return c.CommitMs - 1, nil // by some earlier version, which may be the last
 	case resharded && TotalShards(values) < shards:
 		return 0, refusal.New(refusal.Invalid, "settings: --total-shards can only rise, and the cluster has %d", shards)
@@ -37,8 +43,13 @@ func declareSettings(c *pb.Catalog, in *apiv1.UpdateSettingsRequest, founding *s
 	} else if in.IfVersion != nil { // which refuses a late copy
 		return c.SettingsMs, nil
 	}
-	c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-rememberedRequests, 0):], in.RequestId)
+	c.SettingsRequests = append(c.SettingsRequests[max(len(c.SettingsRequests)-2*rememberedRequests, 0):], in.RequestId, digestOf(in))
 	return c.CommitMs, nil
+}
+
+// digestOf is remembered after a request's ID, to tell a repeat from another use of that ID.
+func digestOf(in *apiv1.UpdateSettingsRequest) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %q", in.RequestId, in.Settings)) // fmt sorts a map
 }
 
 // difference is what a request would change.

@@ -54,6 +54,8 @@ func TestALateCopyOfAChangeOfSettingsDoesNothing(t *testing.T) {
 		{setting(9, "zone-home", east), "", 4},
 		{setting(8, "zone-home", west), "", 4},
 		{productNamed("moto"), "", 5},
+		{setting(9, "price-history", "80h"), "conflict", 5},
+		{setting(9, "zone-home", west), "conflict", 5},
 	} {
 		if reason := p.declare(step.Declaration); reason != step.reason || LastChange(p.west.Catalog()).Version != step.version {
 			t.Fatalf("step %d got %q, and left %v", i, reason, p.west.Catalog())

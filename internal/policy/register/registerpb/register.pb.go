@@ -167,7 +167,7 @@ type Catalog struct {
 	Settings map[string]string `protobuf:"bytes,7,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The commit_ms of the version that last changed those.
 	SettingsMs int64 `protobuf:"varint,8,opt,name=settings_ms,json=settingsMs,proto3" json:"settings_ms,omitempty"`
-	// The latest requests to change them, the oldest first.
+	// The latest requests to change them, the oldest first: each ID, and from version 5 on a digest after it.
 	SettingsRequests []uint64 `protobuf:"fixed64,9,rep,packed,name=settings_requests,json=settingsRequests,proto3" json:"settings_requests,omitempty"`
 	// By zone: the commit_ms of the version that last changed its home.
 	HomesMs map[uint64]int64 `protobuf:"bytes,10,rep,name=homes_ms,json=homesMs,proto3" json:"homes_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
