@@ -57,9 +57,15 @@ Holders keep their multipliers' watermarks before it. It ends once most of the l
 - At first the events were judged only at the end of each second. A change of leader within it lost the one request of a quiet cluster. They are now judged at every entry.
 - While every machine has stepped back and the nodes have yet to follow, the gateway holds multipliers' watermarks at the machines' time (`clock.Steady.SteppedBack`).
 
+**Watermarks leave such a leap out** (`log/shard/bound.go`). Only multipliers used to heed the doubt, so a window that ended in the future was called whole. An entry's `Unvouched` is now at least the leap, which needs no new field.
+It costs this: after a true outage of both regions, windows are `partial` and scans trail by the outage until timely events come. `TestNoWindowEndsInTheFutureAfterAllClocksLeap` failed before.
+The first draft held an idle cluster so for 60 times its outage, and `region rebuild`, which waits for whole answers, would not have finished a restore. Now a restore's order confirms its own leap,
+and windows believe the clocks once no event has disputed them for 2.5 minutes. A later dispute holds the watermark where it is. `TestAnIdleClusterHasWholeWindowsAgainAfterAnOutage` has both.
+`TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` used this bug to get a watermark ahead. Its senders now share the error until the doubt ends, and it checks the same.
+
 **What is left.**
 
-- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. `TestNoWindowEndsInTheFutureAfterAllClocksLeap` is marked.
+- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. While the leap is in doubt they are `partial`. `TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt` is marked for the rest.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
 - One sender that keeps the wrong time holds a correction up for 10 minutes, in which multipliers are partial. `TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime` shows it.

@@ -20,4 +20,3 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [fill-of-one-source](fill-of-one-source.patch) | c499f8b3 | The benchmark's fill sends four ticks at once, however large, so that it ends with `--shape one-source`. It came after the release's last checks had begun | [final-timings](../runs/final-timings.md#one-source) |
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | f65defdb | Reads of windows ask another node's clock. It fails two of the gateway's tests. |
-| [LOG-5-watermarks-leave-a-leap-out](LOG-5-watermarks-leave-a-leap-out.patch) | f65defdb | Windows are partial while a leap is in doubt. It mends LOG-5's marked test, but `TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` needs another way to get a watermark ahead. |

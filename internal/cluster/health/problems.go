@@ -233,7 +233,7 @@ func (a *assessment) checkConfirmed() {
 	}
 }
 
-// checkLeapInDoubt explains multipliers that are partial while counts are whole.
+// checkLeapInDoubt explains answers that are partial while the regions are connected.
 func (a *assessment) checkLeapInDoubt() {
 	if leapt, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.LeapInDoubtMs > 0 && !dormant(s) }); leapt != nil {
 		a.add(degraded, fmt.Sprintf("%s: multipliers are partial, as no running clock saw the last leap of %v pass, and most events don't bear the new time yet", named, seconds(leapt[0].LeapInDoubtMs)),

@@ -251,6 +251,15 @@ func TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife(t *testing.T) {
 		g.restartWithClocksMoved(time.Minute)
 		twin.restartWithClocksMoved(time.Minute)
 		r.pass(10 * time.Second)
+		r.await(func() error { // most events must share the clocks' error, or no watermark takes the leap
+			for range 50 {
+				g.sendDated(time.Minute)
+			}
+			if g.ownWatermark() < r.Now() {
+				return errors.New("the leap is still in doubt")
+			}
+			return nil
+		})
 		heal := cutRegions(g, 0)
 		twin.restartWithClocksMoved(-time.Minute)
 		r.pass(40 * time.Second)

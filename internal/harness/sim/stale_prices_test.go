@@ -98,25 +98,6 @@ func TestANodeThatWasPausedWithBothClocksCallsNoOldWindowWhole(t *testing.T) {
 	})
 }
 
-func TestNoWindowEndsInTheFutureAfterAllClocksLeap(t *testing.T) {
-	showBug(t, "LOG-5", "in the future", calmRegions(3, 1), func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		const leap = 90 * time.Second
-		for _, g := range r.regions {
-			g.restartWithClocksMoved(leap)
-			defer g.moveClocks(-leap)
-		}
-		r.pass(15 * time.Second)
-		for _, n := range east.nodes {
-			got := new(replica.Reading)
-			if n.State.Read(cells[0], (r.Now()+event.Millis(leap/ms)).Second()+1, got) == nil && got.Watermarks.Least() > r.Now()+timing.Partial {
-				r.fail(fmt.Errorf("%s vouches for a window that ends in the future", n.Name))
-			}
-		}
-	})
-}
-
 // As TestPricesThatNoDiskKeptAreInADeclaredGap, but no gap excuses them.
 func TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory(t *testing.T) {
 	showBug(t, "STATE-38", "has left the history", func(s *shape) {

@@ -7,6 +7,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -42,15 +43,23 @@ func lead(term zone.Term, now event.Millis) time.Duration {
 	return 0
 }
 
+// ConfirmedTime returns a commit time less the leap of the clocks that is in doubt at it. The operator who restored has confirmed what came before that.
+func ConfirmedTime(commit event.Millis, leap *leasepb.Leap, restored event.Millis) event.Millis {
+	if event.Millis(leap.GetToMs()) <= restored {
+		return commit
+	}
+	return max(commit-event.Millis(leap.ByMs), restored+commit-event.Millis(leap.ToMs))
+}
+
 // EpochWait returns how long after its last entry a log's zones may first be priced.
-// A leap of the clocks pays for no term until it is confirmed: by senders, or by the operator who restored.
+// In the restores' band a leap pays for no term until it is confirmed, or it could spoil the restore that cures it.
 func EpochWait(log *ledger.State) time.Duration {
 	table, commit := log.Ownership(), log.Closed()
 	if table.Unpaced() {
 		return 0
 	}
-	if leap := log.Leap(); table.Top().Restored() && event.Millis(leap.GetToMs()) > table.RestoredAt() {
-		commit = max(commit-event.Millis(leap.ByMs), table.RestoredAt()+commit-event.Millis(leap.ToMs))
+	if table.Top().Restored() {
+		commit = ConfirmedTime(commit, log.Leap(), table.RestoredAt())
 	}
 	return lead(table.TopZoneTerm(), commit)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/control"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -19,10 +20,15 @@ func (s *Shard) boundLessUptime() event.Millis {
 	return s.ledger.WatermarkBound() - millis(s.lastSeen)
 }
 
-// boundWatermark notes in an entry how far its commit time is past the bound.
+// boundWatermark notes in an entry how far its commit time is past the bound. It follows noteLeap,
+// since a leap in doubt is left out even if the twin has taken it too: the clocks of both may be wrong.
 func (l *leader) boundWatermark(p *proposal, now time.Duration) {
 	closed := event.Millis(p.Closed)
 	limit := max(l.boundOffset+millis(now), l.merger.Received()+boundSlack)
 	l.boundOffset = min(limit, closed+boundSlack) - millis(now)
+	if l.unseen.holdsWindows(closed) {
+		confirmed := control.ConfirmedTime(closed, p.Leap, l.ledger.Ownership().RestoredAt())
+		limit = min(limit, max(confirmed, l.tip.WatermarkBound()))
+	}
 	p.Unvouched = int64(max(closed-limit, 0))
 }

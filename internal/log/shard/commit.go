@@ -50,8 +50,8 @@ func (l *leader) commit() {
 	p.acks = l.acceptEvents(e)
 
 	// 3. How far the commit time can be trusted as a watermark.
-	l.boundWatermark(p, now)
 	l.noteLeap(p, now)
+	l.boundWatermark(p, now)
 
 	// 4. Who may publish: the twin's zones, the admission of lives, operators' orders, and then the support for all that.
 	l.ownership.Begin(e, l.standing())

@@ -20,6 +20,8 @@ type unseenTime struct {
 	leap   *leasepb.Leap // nil if there is none; replaced, never changed
 	offset event.Millis  // the latest commit time, less Uptime
 
+	disputed event.Millis // the latest commit time at which an event bore the old time
+
 	// lead is how many more events bear the new time than the old: in the period since countedFrom, and in the one before.
 	lead        [2]int
 	countedFrom time.Duration
@@ -60,8 +62,17 @@ func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
 			u.lead[0] += int(s.Count)
 		default:
 			u.lead[0] -= int(s.Count)
+			u.dispute(u.offset + millis(now))
 		}
 	}
+}
+
+func (u *unseenTime) dispute(at event.Millis) { u.disputed = max(u.disputed, at) }
+
+// holdsWindows reports whether an entry's watermark leaves the leap out. Nothing would confirm a true outage
+// to an idle cluster, so the clocks are believed once no event has disputed them for timing.LeapHold.
+func (u *unseenTime) holdsWindows(commit event.Millis) bool {
+	return u.leap != nil && commit-max(event.Millis(u.leap.ToMs), u.disputed) < millis(timing.LeapHold)
 }
 
 // hearReplica takes the seenTime of any replica, of any log of either region.
@@ -76,12 +87,13 @@ func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	before := l.unseen.leap
 	l.unseen.advance(l.tip.Closed(), event.Millis(p.Closed), now)
 	l.unseen.hearReplica(l.seenTime(), now)
+	l.unseen.dispute(l.tip.TwinLast().Events) // or the twin would have ended the doubt
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
 		l.unseen.leap = nil
 		p.LeapTrusted = true
 	}
 	if p.Leap = l.unseen.leap; p.Leap != nil && p.Leap != before {
-		l.env.Logger().Info("the log's time has leapt; multipliers are partial until the other region or most events bear the new time", "by_ms", p.Leap.ByMs)
+		l.env.Logger().Info("the log's time has leapt; answers are partial until the other region or most events bear the new time", "by_ms", p.Leap.ByMs)
 	}
 }
 

@@ -1,0 +1,88 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
+)
+
+func idleRegions(s *shape) {
+	calmRegions(3, 1)(s)
+	s.sendEvery = 1000 * time.Hour
+}
+
+// sendDated has each log take an event whose time is so far from the true one.
+func (g *region) sendDated(off time.Duration) {
+	r := g.run
+	for log := range event.Shard(r.shape.cluster.Shards) {
+		r.await(func() error {
+			n := g.nodes[r.Rand.IntN(len(g.nodes))]
+			return n.offerEvent(log, event.Event{Time: r.Now() + event.Millis(off/ms), Cell: r.clients.cells[0], Kind: event.DriverBusy})
+		})
+	}
+}
+
+// readAfterALeap has a sender of the right time in the east, and watches both regions' watermarks for a while.
+func readAfterALeap(leap, while time.Duration) func(r *run, east, _ *region) {
+	return func(r *run, east, _ *region) {
+		_, release := east.holdStill()
+		defer release()
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(leap)
+			defer g.moveClocks(-leap)
+		}
+		for end := r.Elapsed() + while; r.Elapsed() < end; east.sendDated(0) {
+			r.pass(15 * time.Second)
+			for _, g := range r.regions {
+				if g.ownWatermark() > r.Now()+timing.Partial {
+					r.fail(fmt.Errorf("the %v vouches for a window that ends in the future", g.id))
+				}
+			}
+		}
+	}
+}
+
+func TestNoWindowEndsInTheFutureAfterAllClocksLeap(t *testing.T) {
+	scenario(t, 2, idleRegions, readAfterALeap(90*time.Second, timing.LeapHold+30*time.Second))
+}
+
+func TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt(t *testing.T) {
+	showBug(t, "LOG-5", "in the future", idleRegions, readAfterALeap(4*time.Second, 8*time.Minute))
+}
+
+func TestAnIdleClusterHasWholeWindowsAgainAfterAnOutage(t *testing.T) {
+	scenario(t, 2, idleRegions, func(r *run, east, _ *region) {
+		for _, n := range r.nodes() {
+			n.Reboot()
+			r.After(time.Minute, n.hold())
+		}
+		r.pass(time.Minute + timing.LeapHold + 15*time.Second)
+		whole := east.ownWatermark()
+		if doubt := east.leader().shards()[0].LeapInDoubtMs; doubt == 0 || r.Now()-whole >= timing.Partial {
+			r.fail(fmt.Errorf("the watermark is %d ms old, with a leap of %d ms in doubt", r.Now()-whole, doubt))
+		}
+		east.sendDated(-time.Minute)
+		if r.pass(timing.Stuck); east.ownWatermark() < whole {
+			r.fail(fmt.Errorf("a late event takes the watermark back from %d", whole))
+		}
+		east.sendDated(0)
+	})
+}
+
+func TestAnIdleClusterHasWholeWindowsAsSoonAsItIsRestored(t *testing.T) {
+	scenario(t, 1, idleRegions, func(r *run, east, _ *region) {
+		backup := east.copyEveryDisk()
+		r.pass(time.Minute)
+		began := r.Elapsed()
+		east.restoreFrom(backup)
+		if age, took := r.Now()-east.ownWatermark(), r.Elapsed()-began; age >= timing.Partial || took >= timing.LeapHold {
+			r.fail(fmt.Errorf("the watermark is %d ms old after %v", age, took))
+		}
+		east.sendDated(0)
+	})
+}
