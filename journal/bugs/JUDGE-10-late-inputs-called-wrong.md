@@ -19,3 +19,6 @@ A recount up to 48.963 gives 72 and 63, whose target is 10·102/93, or 1.0. So t
 **Fix.** Such a publication still fails the run. It is now named at the end, by the watermark in the history: `stale` if that was partial and the inputs are right for it, and `price_inputs` otherwise, also if no history lists it.
 The record had 883 violations before, and has 883 now. `TestOldInputsAreLateOrWrongByTheirOwnWatermark` has both outcomes.
 An excuse for stalls of the machine was rejected, as it would let more runs pass. [The five earlier cases](../area-omissions.md) left no record, and stay unexplained.
+
+**Looked for again.** Two more runs of `chaos --faults stampede --duration 50s` on starved cores had no `price_inputs`. Seed 2857837882 passed, and seed 1301 broke only `spread`, with partial reads.
+A field for the publication's own watermark was not added to reads. It would take room in every cell's quote and in checkpoints, and asking `at_ms` for a read's `as_of_ms` gives that watermark already.

@@ -66,6 +66,8 @@ and windows believe the clocks once no event has disputed them for 2.5 minutes. 
 **What is left.**
 
 - A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. While the leap is in doubt they are `partial`. `TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt` is marked for the rest.
+- Each log hears only its own events and its twin's, and one log's word is enough for a range. So a log that gets no event for 2.5 minutes makes windows whole, though another's events dispute the leap.
+  A draft that passed the dispute on in a new field of `Knock` held them in the simulator, with a sender on one log alone. It is not applied.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
 - One sender that keeps the wrong time holds a correction up for 10 minutes, in which multipliers are partial. `TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime` shows it.

@@ -8,8 +8,18 @@
 
 **Why it stays.** Only a round trip that begins after the read can tell, as for a price. That would put one in every read of a window, and make those reads wait whenever a log elects a leader.
 
-**The attempt** is [a patch](../patches/REC-51-ask-another-clock.patch), which needs `make proto`. Each read of windows asks log 0's other nodes for their time, in shared calls that need no leader, and is `partial` by the first answer, or if there is none.
-It failed the gateway's tests: `TestACutAloneSendsNoReadToAnotherNode` forbids just such a call, and `TestASubscriberStaysForAsLongAsItReads` failed too, for a reason not found. Its cost was not measured.
-It would also let one fast clock make other nodes' reads partial, so it needs a majority's answer. It adds a field to `PingResponse`, and nothing stored.
+**The attempt** is [a patch](../patches/REC-51-ask-another-clock.patch), which needs `make proto`. Each read of windows asks log 0's other nodes for their time, in shared calls that need no leader, and is `partial` by the earliest answer, or if there is none.
+At first it took the first answer, so one fast clock made other nodes' reads partial. It adds a field to `PingResponse`, and nothing stored.
+It mends the bug in a test of the gateway, but fails `TestACutAloneSendsNoReadToAnotherNode`, which forbids just such a call. `TestASubscriberStaysForAsLongAsItReads` failed once with the first version, for a reason not found.
+It doesn't help a region of one node, or one that was paused as a whole.
+
+Its cost was measured by `twinsurge bench --scale 0.02 --fill 0s --settle 3s --duration 20s --seed 7`, twice each way in turn, on a machine with far more work than cores:
+
+| build | server cores | single read p99, ms | read of many cells p99, ms |
+|---|---|---|---|
+| without | 1.05, 1.18 | 31, 48 | 22, 31 |
+| with | 1.55, 1.42 | 46, 97 | 122, 272 |
+
+So every cluster would pay, and each read would wait for another node's CPU, for a case in which the clocks are not within the 250 ms that `partial` has always assumed.
 
 **Test.** `TestANodeThatWasPausedWithBothClocksCallsNoOldWindowWhole` in internal/harness/sim.

@@ -18,4 +18,5 @@ If an operator resumes it instead, its epochs are in order only with a right clo
 
 **Old disks in a cluster that was never restored** stayed lower after quick restarts of both regions, or a takeover just after one. Those add 16 to 64 terms, and the clock one a second.
 Now [every cluster is paced](../restores-and-epochs.md#every-cluster-is-paced), which also has the cost.
-`TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack` and `TestOldDisksPassATakeoverThatCameJustAfterARestartOfBothRegions` fail without that.
+`TestBothRegionsPassTheEpochsOfQuickRestartsWhenPutBack` failed before. `TestOldDisksPassATakeoverThatCameJustAfterARestartOfBothRegions` fails if the stride is dropped without the pacing,
+and `TestARebuildJustAfterARestartOfBothRegionsStopsNoPrice` if orders don't wait.
