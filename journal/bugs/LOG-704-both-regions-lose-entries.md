@@ -9,7 +9,7 @@ Before that fix, one run had 9 count twice and 10 lost.
 Such a copy is usually thrown away in a rebuild. Here it is the only one.
 
 **Fix.** A span that is given back bears the commit time that it had (`Span.LostAt`). A range that strays notes how far it had read each region (`Position.Counted`), and the feed leaves out the spans up to there.
-The note is in the range's checkpoints, so a region that is refilled from those has it too. It goes once the range is cleared.
+The note is in the range's checkpoints, so a region that is refilled from those has it too. It goes once a sound copy clears the range.
 
 | option | why not |
 |---|---|
@@ -23,3 +23,5 @@ The note names no history. If a third one gives back earlier commit times meanwh
 **Cost.** Eight bytes in each span that is given back, under a new bit, and two optional fields in a checkpoint's positions. Earlier data opens unchanged.
 
 **Test.** `TestEventsThatEachRegionHoldsOfTheOtherCountOnce` in the simulator. It was seen to fail without the mark on a tail, without that on a handover, and without the checkpoint's fields. On real processes all 80 events now count once, after one rebuild.
+
+A run with trimmed logs left both regions down. That is [LOG-1201](LOG-1201-a-rebuild-empties-the-last-copy-of-a-range.md).

@@ -166,6 +166,9 @@ func (st *Stage) acceptSpan(e *shardpb.Entry, s *event.Span, overdue bool, q *qu
 	if s.Count == 0 {
 		st.reserve(e, q, key)
 		return
+	} else if ledger.IsReservation(s) { // from a log that was set aside
+		st.storeReservation(e, q, s)
+		return
 	}
 	overlaps := st.Applied.Dedupe().Overlaps(key, s)
 	barred := !s.Reserved && st.reserved(key, event.Millis(e.Closed))

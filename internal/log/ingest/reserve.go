@@ -31,12 +31,16 @@ func (st *Stage) slots(now event.Millis) (first, last uint64) {
 func (st *Stage) reserve(e *shardpb.Entry, q *quota, page dedupe.Key) {
 	_, slot := st.slots(event.Millis(e.Closed))
 	s := event.NewSpan(reservationSource(page), slot, []event.Event{{Time: event.Millis(slot) * reservationSlot}})
-	switch key := dedupe.KeyOf(s.Source, slot); {
-	case st.Applied.Dedupe().Overlaps(key, &s) != nil:
-	case st.isContended(&s):
+	st.storeReservation(e, q, &s)
+}
+
+func (st *Stage) storeReservation(e *shardpb.Entry, q *quota, s *event.Span) {
+	switch key := dedupe.KeyOf(s.Source, s.FirstSeq); {
+	case st.Applied.Dedupe().Overlaps(key, s) != nil:
+	case st.isContended(s):
 		q.refused = cmp.Or(q.refused, ErrBeingMerged)
 	case q.allowsSpan():
-		e.Accepted = st.budgets.record(e.Accepted, q, key, &s, event.Millis(e.Closed))
+		e.Accepted = st.budgets.record(e.Accepted, q, key, s, event.Millis(e.Closed))
 	}
 }
 

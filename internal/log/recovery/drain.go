@@ -21,6 +21,10 @@ import (
 // drainLasts outlasts an order to drain and the next, to start over.
 const drainLasts = timing.SlowCall
 
+// TwinLacksRanges is the objection to emptying a region that may have the last copy of a range.
+const TwinLacksRanges = "the other region doesn't serve every range, so this one may have the last copy of some; " +
+	"start that region's nodes on their latest disks, or rebuild it instead; if neither can be rebuilt, restore a backup"
+
 type drain struct {
 	until time.Duration
 	from  event.Millis // the first commit time after the drain began
@@ -47,6 +51,11 @@ func (s *Stage) keepDraining() {
 		s.drain.from = s.Tip.Closed() + 1
 	}
 	s.drain.until = s.Uptime() + drainLasts
+}
+
+// lacksRanges is for the greeting. A drain ends only on a receipt from a twin that has heard of it, so it can't miss this.
+func (s *Stage) lacksRanges() bool {
+	return s.Tip.Open() && (s.Dormant() || s.Uptime() < s.drain.twinUntil) && !s.Readers.AllFollow(s.History, s.Uptime())
 }
 
 // Drained reports whether the twin has everything that the log holds, and the log takes no more.
@@ -99,6 +108,8 @@ func (s *Stage) Prepare(order *shardpb.Order, in Inputs, b Backlog, ahead bool, 
 		p.Refused = s.WhyDormant(in)
 	case awaitsAdmission || !s.twinKeepsUp(b): // in a cut every log says this, since an operator sees only the first to answer
 		p.Refused = "the other region must first catch up with this one, over the link; see 'twinsurge status'"
+	case s.peer.lacksRanges:
+		p.Refused = TwinLacksRanges
 	case disks < plan.Copies:
 		p.Refused = "a rebuild ends only once it is on three disks; start or add nodes first"
 	case order.GetDrain():
@@ -124,6 +135,9 @@ func (s *Stage) StartOver(acked event.Millis) *shardpb.Entry {
 	s.Logger().Warn("starting the log over, to be rebuilt from the other region")
 	last := s.Tip.Pairing()
 	next := &shardpb.Pairing{Incarnation: s.Rand().Uint64() | 1, TwinIncarnation: last.TwinIncarnation, OverrideEra: last.OverrideEra, AwaitsRefill: true}
+	if !s.peer.superseded {
+		next.Predecessor = last.Incarnation
+	}
 	var drainedThrough event.Millis
 	if s.Exchanging() {
 		drainedThrough = acked

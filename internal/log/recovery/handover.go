@@ -18,7 +18,7 @@ import (
 type Resend struct {
 	Spans   []event.Span // to be accepted like a sender's
 	LeftOut uint64       // events that the log may lack, and can't take
-	// Outdated says that a rebuild or a restore has come since. To take anything could undo that, or count events twice, so that needs an order.
+	// Outdated says that a restore, or a rebuild other than that of this very log, has come since. To take anything could undo that, or count events twice, so that needs an order.
 	Outdated bool
 	Amends   bool // its caps and policies are to be merged
 }
@@ -31,20 +31,20 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 	if s.awaitsNames(ours, h.Pairing.GetIncarnation()) {
 		return r, false
 	}
-	own, twin := s.Tip.Pairing().Incarnation, s.Tip.Pairing().TwinIncarnation
+	p := s.Tip.Pairing()
+	own, before, twin := p.Incarnation, p.Predecessor, p.TwinIncarnation
 	if of != s.Region {
-		own, twin = twin, own
+		own, before, twin = twin, p.TwinPredecessor, own
 	}
 	sameLog, sameTwin := h.Pairing.GetIncarnation() == own, h.Pairing.GetTwinIncarnation() == twin
-	keptForTwin := h.Pairing.GetTwinForgot() == shardpb.Loss_LOSS_EVENTS
-	outdated := !sameTwin || !sameLog && !keptForTwin
+	outdated := !sameTwin || !sameLog && h.Pairing.GetIncarnation() != before
 	if h.Settings != s.settings || outdated && h.Order == nil {
 		return Resend{Outdated: true}, true
 	}
 	if h.Order != nil {
 		ours.spared = s.Applied.Dedupe().Outlined()
 	}
-	r.Amends = h.Register != nil && sameLog && sameTwin && event.Millis(h.Confirmed) > ours.oldest
+	r.Amends = h.Register != nil && !outdated
 	latest := s.Tip.Closed() + ledger.Millis(s.Cluster.MaxAhead) + ledger.AgeSlack
 	var first int64 // commit time with events left out
 	for _, e := range h.Entries {
@@ -55,9 +55,9 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 		ours.leftOut = 0
 		if ledger.EachSpan(e.Spans, func(span *event.Span) error {
 			events, err := event.DecodeBlock(nil, span.Block)
-			switch {
-			case err != nil || ledger.IsReservation(span):
-			case span.Latest > latest || e.Closed <= h.Order.GetCountedThrough():
+			switch unfit := span.Latest > latest || e.Closed <= h.Order.GetCountedThrough(); {
+			case err != nil || ledger.IsReservation(span) && unfit:
+			case unfit:
 				ours.leftOut += uint64(len(events))
 			default:
 				span.LostAt = event.Millis(e.Closed)

@@ -28,13 +28,14 @@ const (
 //
 // The last greeting may be a late one, or another incarnation's. So what either log has lost is decided by recorded, and never by pairing.
 type peer struct {
-	pairing    *shardpb.Pairing // of the last greeting
-	recorded   *shardpb.Pairing // of the last greeting of the recorded twin, which Life has heard too
-	succeeds   uint64           // see Greeting.succeeds
-	wholeAt    int64            // see Greeting.whole_at
-	heardAt    time.Duration
-	mismatch   string
-	superseded bool // a rebuild has replaced this log, or the log that this one knows as its twin
+	pairing     *shardpb.Pairing // of the last greeting
+	recorded    *shardpb.Pairing // of the last greeting of the recorded twin, which Life has heard too
+	succeeds    uint64           // see Greeting.succeeds
+	wholeAt     int64            // see Greeting.whole_at
+	heardAt     time.Duration
+	mismatch    string
+	lacksRanges bool // see Greeting.lacks_ranges
+	superseded  bool // a rebuild has replaced this log, or the log that this one knows as its twin
 }
 
 // Mismatch returns what is wrong between the two logs' incarnations, or "".
@@ -62,7 +63,7 @@ func (s *Stage) Unpaired() error {
 // received and last describe what this leader has had of the twin's log. If Recovery is set, the caller must add its NowMs.
 func (s *Stage) Greeting(received event.Millis, last ledger.Latest) *shardpb.Greeting {
 	g := &shardpb.Greeting{Settings: s.settings, Pairing: s.Applied.Pairing(), Draining: s.Draining(), Succeeds: s.peer.pairing.GetTwinIncarnation(),
-		Recovery: s.life.Greet(s.Applied.Recovery())}
+		Recovery: s.life.Greet(s.Applied.Recovery()), LacksRanges: s.lacksRanges()}
 	if life := g.Recovery; life != nil {
 		life.Position = int64(received)
 		life.LastEvents = int64(max(last.Events, s.Applied.TwinLast().Events))
@@ -86,6 +87,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 	}
 	s.peer.pairing = theirs
 	s.peer.succeeds = g.Succeeds
+	s.peer.lacksRanges = g.LacksRanges
 	s.peer.heardAt = s.Uptime()
 	s.peer.mismatch = s.mismatchWith(theirs)
 	s.peer.superseded = supersedes(theirs, ours)

@@ -51,6 +51,7 @@ func (s *Stage) Adopt(e *shardpb.Entry, in Inputs) {
 	p := proto.CloneOf(s.Tip.Pairing())
 	p.TwinIncarnation = s.peer.pairing.Incarnation
 	p.TwinRebuiltAt = e.Closed
+	p.Predecessor, p.TwinPredecessor = 0, s.peer.pairing.Predecessor
 	if p.Forgot != shardpb.Loss_LOSS_NONE {
 		p.MendedAt = e.Closed
 	}

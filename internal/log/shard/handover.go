@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -45,7 +46,9 @@ func (l *leader) takeHandover(from actor.Addr, h *shardpb.Handover) {
 	l.perform(l.ingest.Admit(&Append{Spans: resend.Spans, Overdue: h.Order != nil, Done: func(ack Ack, err error) {
 		if refusal.ReasonOf(err) == refusal.IdentityReused {
 			for _, span := range resend.Spans {
-				receipt.LeftOut += uint64(span.Count)
+				if !ledger.IsReservation(&span) {
+					receipt.LeftOut += uint64(span.Count)
+				}
 			}
 			receipt.LeftOut -= uint64(ack.Accepted + ack.Duplicates)
 			l.recovery.GiveUp(h.Entries[0].Closed, h.Entries[len(h.Entries)-1].Closed)

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -60,6 +61,10 @@ func (w *twins) refill(region event.Region) {
 
 // startsOver reports whether a region's log drains and starts over when it is told to.
 func (w *twins) startsOver(region event.Region) bool {
+	twin := w.leader(region.Twin()) // whose range must be served
+	head := twin.history.Extent().Head
+	twin.Receive(twin.env.Self().At("reader"), &feedpb.Progress{Seq: uint64(head.Closed), ValidForMs: 10_000,
+		Applied: []*feedpb.Cursor{{At: &feedpb.Position{Incarnation: head.Incarnation, Closed: int64(head.Closed)}, Ranges: []uint32{0}}}})
 	w.insist(region, &shardpb.Order{What: &shardpb.Order_Drain{Drain: true}}, w.leader(region).drained)
 	return w.insist(region, &shardpb.Order{What: &shardpb.Order_StartOver{StartOver: true}}, w.inPhase(region, shardpb.Phase_PHASE_PAIRING))
 }

@@ -82,7 +82,7 @@ func (s *Shard) trim() {
 		return
 	}
 	to := s.marks[0]
-	awaited := s.ledger.Pairing().GetTwinForgot() == shardpb.Loss_LOSS_EVENTS && s.disk.Free > 2*s.DiskReserve // see keepForTwin
+	awaited := s.ledger.Pairing().GetTwinForgot() == shardpb.Loss_LOSS_EVENTS && !s.ledger.TwinGivenUp() && s.disk.Free > 2*s.DiskReserve // see keepForTwin
 
 	if (awaited || !s.worthTrimming(to)) && !s.log.Flawed() { // a trim replaces a damaged snapshot
 		return

@@ -42,12 +42,17 @@ func (r *running) follow(frame *feed.Frame, astray, skipped bool) {
 	}
 	if strayed != 0 && !r.agreedAfter(strayed) {
 		at.Strayed = strayed
-	} else {
+	} else if at.Counted != ([2]event.Millis{}) && !r.mayBeAccepted() {
 		at.Counted = [2]event.Millis{}
 	}
 }
 
 func (r *running) leaseShard() event.Shard { return r.id.LeaseShard(r.cluster.Shards) }
+
+// mayBeAccepted reports whether an operator's word may have cleared the range, and not a sound copy. It then still counts what the log lacks.
+func (r *running) mayBeAccepted() bool {
+	return gaps.CountedTwice(r.integrity[r.leaseShard()].Gaps) != nil
+}
 
 // agreedAfter reports whether the range was found to count what the twin does after that time, and has no resend to fear.
 func (r *running) agreedAfter(t event.Millis) bool {

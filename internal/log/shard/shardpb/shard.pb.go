@@ -1049,8 +1049,11 @@ type Pairing struct {
 	Floors []*feedpb.Floor `protobuf:"bytes,190,rep,name=floors,proto3" json:"floors,omitempty"`
 	// When an operator last gave the twin up. Nothing is kept for it until it has merged that far, or been rebuilt since.
 	TwinGivenUpAt int64 `protobuf:"varint,195,opt,name=twin_given_up_at,json=twinGivenUpAt,proto3" json:"twin_given_up_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The incarnation that started over to become this one, while it was the twin's partner; and the same of the twin. A restore leaves none.
+	Predecessor     uint64 `protobuf:"varint,196,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	TwinPredecessor uint64 `protobuf:"varint,197,opt,name=twin_predecessor,json=twinPredecessor,proto3" json:"twin_predecessor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pairing) Reset() {
@@ -1279,6 +1282,20 @@ func (x *Pairing) GetTwinGivenUpAt() int64 {
 	return 0
 }
 
+func (x *Pairing) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinPredecessor() uint64 {
+	if x != nil {
+		return x.TwinPredecessor
+	}
+	return 0
+}
+
 // Event times, both included, unless a field says otherwise.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1351,6 +1368,8 @@ type Greeting struct {
 	PricedThrough int64 `protobuf:"varint,70,opt,name=priced_through,json=pricedThrough,proto3" json:"priced_through,omitempty"`
 	// The leader has stopped taking events, so that its log can start over.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Some range is not served from this log, so the twin could not be refilled. Set only if the log is dormant, or the twin drains.
+	LacksRanges bool `protobuf:"varint,95,opt,name=lacks_ranges,json=lacksRanges,proto3" json:"lacks_ranges,omitempty"`
 	// No price under an earlier zone table was committed after this time.
 	ZonesAt        int64  `protobuf:"varint,16,opt,name=zones_at,json=zonesAt,proto3" json:"zones_at,omitempty"`
 	RegisterDigest uint64 `protobuf:"fixed64,20,opt,name=register_digest,json=registerDigest,proto3" json:"register_digest,omitempty"`
@@ -1465,6 +1484,13 @@ func (x *Greeting) GetPricedThrough() int64 {
 func (x *Greeting) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Greeting) GetLacksRanges() bool {
+	if x != nil {
+		return x.LacksRanges
 	}
 	return false
 }
@@ -3707,7 +3733,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xda\t\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xa9\n" +
+	"\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3743,10 +3770,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vadded_after\x18\xbd\x01 \x01(\x03R\n" +
 	"addedAfter\x12.\n" +
 	"\x06floors\x18\xbe\x01 \x03(\v2\x15.twinsurge.feed.FloorR\x06floors\x12(\n" +
-	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAtJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
+	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAt\x12!\n" +
+	"\vpredecessor\x18\xc4\x01 \x01(\x04R\vpredecessor\x12*\n" +
+	"\x10twin_predecessor\x18\xc5\x01 \x01(\x04R\x0ftwinPredecessorJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xda\x05\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xfd\x05\n" +
 	"\bGreeting\x12\x1a\n" +
 	"\bsettings\x18\x01 \x01(\x04R\bsettings\x122\n" +
 	"\apairing\x18\x02 \x01(\v2\x18.twinsurge.shard.PairingR\apairing\x128\n" +
@@ -3757,7 +3786,8 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05zones\x18\x06 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12\x12\n" +
 	"\x04held\x18\a \x01(\bR\x04held\x12%\n" +
 	"\x0epriced_through\x18F \x01(\x03R\rpricedThrough\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\x12\x19\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12!\n" +
+	"\flacks_ranges\x18_ \x01(\bR\vlacksRanges\x12\x19\n" +
 	"\bzones_at\x18\x10 \x01(\x03R\azonesAt\x12'\n" +
 	"\x0fregister_digest\x18\x14 \x01(\x06R\x0eregisterDigest\x125\n" +
 	"\anumbers\x18\x16 \x01(\v2\x1b.twinsurge.register.NumbersR\anumbers\x12(\n" +
