@@ -104,11 +104,11 @@ func (c *Courier) replaceAccounts(found []*account) {
 	c.accounts = found
 }
 
-// Obey sends again the logs that were not wholly taken, once for each order, and reports whether that is over.
+// Obey sends every log again, once for each order, and reports whether that is over. A leader that took one may have lost it since.
 func (c *Courier) Obey(order *shardpb.TakeBack) (done bool) {
 	for _, a := range c.accounts {
-		if a.settled != nil && a.untaken() && !slices.Contains(a.obeyed, order.Id) {
-			*a = account{Aside: a.Aside, order: order, obeyed: append(a.obeyed, order.Id)}
+		if a.settled != nil && !slices.Contains(a.obeyed, order.Id) {
+			*a = account{Aside: a.Aside, order: order, obeyed: append(a.obeyed, order.Id), taken: !a.untaken()}
 		}
 	}
 	return !c.Sending()

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
@@ -130,5 +131,59 @@ func TestAnOldEventThatBothRegionsTakeBackCountsOnce(t *testing.T) {
 			w.settle()
 			w.wantEachOnce(10)
 		})
+	}
+}
+
+// The west's files are wholly taken. Both logs then lose those events, and the files outlast that.
+func TestFilesThatWereTakenAreTakenBackAfterASecondLoss(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	old, again := w.backUp(east), w.backUp(east)
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.settle()
+	w.restartEast(old)
+	if w.Run(10 * time.Second); !w.startsOver(west) {
+		t.Fatal("the west doesn't start over")
+	}
+	w.refill(west)
+	w.wantSalvaged(east, 10)
+
+	c := w.nodes[west][2]
+	files := c.astrayFiles()
+	had := w.bootEmpty(west)[2]
+	w.restartEast(again)
+	w.refill(west)
+	for _, name := range files {
+		if err := vfs.CopyAcrossFS(had, "/log/0/"+name, c.disk, "/log/0/"+name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.swap(c, c.disk)
+	w.awaitVote(c)
+	w.Run(time.Second)
+	w.takeBack(&shardpb.TakeBack{Id: 1}, c)
+	w.wantSalvaged(east, 10)
+}
+
+func TestEventsOfATimeWithNoOutlineAreTakenBack(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	l := w.leader(east).ledger
+	if err := l.Dedupe().LoadSpent(nil, l.Closed()); err != nil {
+		t.Fatal(err)
+	}
+	n := w.nodes[east][0]
+	w.takeBack(&shardpb.TakeBack{Id: 1}, n)
+	counts := w.recount(west, 0)
+	for actor, c := range counts {
+		if c.east+c.west-c.both != 1 {
+			t.Errorf("event %d counts as %+v", actor, c)
+		}
+	}
+	if bug := known.Bug(t, "LOG-18"); len(counts) < 10 {
+		bug.Errorf("%d of 10 events count", len(counts))
+		if logs := n.Status().SetAside; len(logs) == 0 || logs[0].EventsLeftOut == 0 {
+			t.Errorf("status names %v", logs)
+		}
 	}
 }
