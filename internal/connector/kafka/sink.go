@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,12 +88,15 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 	if s.extent.found.ThroughMs > 0 && !s.extent.whole { // or it would seem right once the topic has grown
 		_ = s.saveBookmark(ctx, s.extent.bookmark()) // keepBookmark tries again
 	}
-	s.Logger.Info("writing", "topic", s.Topic)
+	begin := sync.OnceFunc(func() { s.Logger.Info("writing", "topic", s.Topic) })
+	if !slices.ContainsFunc(s.ranges, func(p position) bool { return p.cursor != "" }) { // or else the cluster may yet refuse the topic
+		begin()
+	}
 	untilStop := ctx
 	followers, ctx := errgroup.WithContext(context.WithoutCancel(ctx))
 	followers.Go(func() error { return s.awaitStop(ctx, untilStop) })
 	for r := range s.ranges {
-		followers.Go(func() error { return s.follow(ctx, r) })
+		followers.Go(func() error { return s.follow(ctx, r, begin) })
 	}
 	followers.Go(func() error {
 		for pause(ctx, metadataMaxAge) == nil {
@@ -205,7 +210,7 @@ func (s *Sink) zone() string {
 	return s.Zone.String()
 }
 
-func (s *Sink) follow(ctx context.Context, r int) error {
+func (s *Sink) follow(ctx context.Context, r int, begin func()) error {
 	p, review := &s.ranges[r], new(review)
 	expired := expiry{beforeMs: s.extent.expiredBeforeMs, last: map[string]*apiv1.ScanHistoryResponse_Record{}}
 	skipping := false
@@ -234,6 +239,7 @@ func (s *Sink) follow(ctx context.Context, r int) error {
 		if _, err := scan(p.cursor, 1); err != nil {
 			return err
 		}
+		begin()
 	}
 	var cursor string
 	if s.extent.whole {
