@@ -101,6 +101,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 		m = l.Mapping // cells tell two events apart too
 	}
 	var fingerprints []fingerprint
+	var named int // the line of the last dead letter
 	for record, err := range l.read(text, m) {
 		if err == mapping.ErrSkipped {
 			s.Skipped++
@@ -116,8 +117,10 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 			s.add(record)
 		}
 		if misfit, ok := err.(*Misfit); ok && l.DeadLetters != nil {
-			s.Misfits++
-			err = json.NewEncoder(l.DeadLetters).Encode(misfit)
+			if err = nil; misfit.Line != named {
+				s.Misfits, named = s.Misfits+1, misfit.Line
+				err = json.NewEncoder(l.DeadLetters).Encode(misfit)
+			}
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return s, err

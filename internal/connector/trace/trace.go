@@ -55,11 +55,20 @@ func Read(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record,
 	}
 }
 
+// unlessSkipped also leaves out a record's misfits after its first.
 func unlessSkipped(yield func(Record, error) bool) func(Record, error) bool {
-	return func(record Record, err error) bool { return err == mapping.ErrSkipped || yield(record, err) }
+	var named int
+	return func(record Record, err error) bool {
+		if _, misfit := err.(*Misfit); misfit && record.Line == named {
+			return true
+		} else if misfit {
+			named = record.Line
+		}
+		return err == mapping.ErrSkipped || yield(record, err)
+	}
 }
 
-// readEach is Read, and also yields mapping.ErrSkipped.
+// readEach is Read, and also yields mapping.ErrSkipped, and a *Misfit for each of a record's events.
 func readEach(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for next := splitter(text, m); ; {
