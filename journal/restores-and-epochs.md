@@ -54,6 +54,10 @@ The cost falls in the minute after a restart of both regions, when the clock has
 The order waits, and the prices go on. Only a witness's takeover or a move doesn't wait, and so can mute the log for the rest of its 9 terms, or 2.
 A cluster whose regions have never both been down has small terms, and never waits.
 
+On real processes, on a crowded machine, each of three power cuts of both regions in a row took 5 to 7 s until healthy. Just after the third, a takeover took 16 s, a rebuild 49 s, and a lone restart with a witness 61 s.
+`chaos --faults blackout,region_loss,takeover,abandon` with seed 1303 failed once as `stuck`, in its first round and so before any pacing, while the machine stalled and logs kept losing their leaders. A second run passed five rounds.
+With a witness, seed 1302 had one watermark of 2.3 s in calm, also before its blackout. Neither failure was traced further.
+
 ## The operator's clock
 
 Two restores from one backup, or two resumes of one copy, differ only in something outside the disks.
