@@ -41,6 +41,10 @@ func TestAFileIsSentInOneWayThoughTheRegionsAreCutOff(t *testing.T) {
 	pairs := map[string]func(*rides) [2]run{
 		"gains an identity": func(r *rides) [2]run { return [2]run{{binary, r.rowsOf(5), plain}, {binary, r.rowsOf(5), named(r)}} },
 		"gains events":      func(r *rides) [2]run { return [2]run{{binary, r.rowsOf(5), plain}, {binary, r.rowsOf(5), plain + two}} },
+		"has an event renamed": func(r *rides) [2]run {
+			return [2]run{{binary, r.rowsOf(5), plain + two}, {binary, r.rowsOf(5), plain + strings.Replace(two, "a: {}", "c: {}", 1)}}
+		},
+		"gains events after version 4": func(r *rides) [2]run { return [2]run{{old, r.rowsOf(5), plain}, {binary, r.rowsOf(5), plain + two}} },
 		"has an identity, and gains events": func(r *rides) [2]run {
 			return [2]run{{binary, r.rowsOf(5), named(r)}, {binary, r.rowsOf(5), named(r) + two}}
 		},
@@ -63,10 +67,17 @@ func TestAFileIsSentInOneWayThoughTheRegionsAreCutOff(t *testing.T) {
 			}
 		}
 	}
-	r := newRides(t, c, b, 1)
-	files["is mended"], cases["is mended"] = r, func(t *testing.T) {
-		must(t, r.sendTo(binary, broken(r), plain, east))
-		must(t, r.sendTo(binary, r.rowsOf(5), plain, west))
+	for name, first := range map[string]func(*rides) string{
+		"is mended":                       broken,
+		"has a blank first row filled in": func(r *rides) string { return ",,\n" + r.rowsOf(5)[len(r.rowsOf(1)):] },
+		"loses its heading":               func(r *rides) string { return "at,cell,id\n" + r.rowsOf(5) },
+	} {
+		r := newRides(t, c, b, 1)
+		files[name], cases[name] = r, func(t *testing.T) {
+			must(t, r.sendTo(binary, first(r), plain, east))
+			must(t, unless(r.sendTo(binary, r.rowsOf(5), plain, west) != nil && r.sendTo(old, r.rowsOf(5), plain, west) != nil, "the west takes it"))
+			must(t, r.sendTo(binary, r.rowsOf(5), plain, east))
+		}
 	}
 	c.waitUntilHealthy()
 	c.Cut()

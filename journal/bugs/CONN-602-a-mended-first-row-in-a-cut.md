@@ -6,7 +6,7 @@
 
 **Cause.** `askNumbering` in internal/connector/trace finds no batches there, and numbers by record, which has shifted by one. It is another case of CONN-503.
 
-**Fix.** That of [CONN-606](CONN-606-a-file-gains-an-identity-in-a-cut.md): a first row without a place is no plain way, so both regions have a claim of it. The mended file is numbered by that claim.
+**Fix.** That of [CONN-606](CONN-606-a-file-gains-an-identity-in-a-cut.md): a first row without a place is no plain way, so both regions have a claim of it. In a cut, a region that has the claim and none of the events refuses the mended file.
 
 **Cost.** That of CONN-606.
 

@@ -125,8 +125,10 @@ func (s *csvSplitter) advance() error {
 		first := !s.begun
 		s.begun = true
 		s.raw.place = s.places
-		if s.raw.unplaced = first && !slices.ContainsFunc(s.row, mapping.MayLocate); !s.raw.unplaced {
+		if !first || slices.ContainsFunc(s.row, mapping.MayLocate) {
 			s.places++
+		} else {
+			s.raw.unplaced = true
 		}
 		if !mapping.Blank(s.row) && !(first && preamble.MatchString(strings.Join(s.row, string(s.rows.Comma)))) {
 			return nil

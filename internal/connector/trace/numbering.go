@@ -65,6 +65,9 @@ var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an e
 var errMayBeNumberedOtherwise = errors.New("the file has dead letters or skipped records, and the other region is cut off, " +
 	"where an earlier release may number its events otherwise: run this again once the regions hear each other")
 
+var errFirstRowChanged = errors.New("the file's first row has changed, and only the other region, which is cut off, can tell how its rows were numbered: " +
+	"finish it there, or once the regions hear each other")
+
 func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source string, survey *Survey) (_ numbering, adds bool, _ error) {
 	found, err := storedBatches(ctx, lister, source, survey.Places)
 	if err == nil && len(found) == 0 { // a mapping with more shapes spreads the same records over more seqs
@@ -76,8 +79,13 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	if err == nil && len(found) == 0 && survey.Places > uint64(survey.Events) && !l.Replay && lister.CutOff && stored.Upgraded(lister.Client) {
 		err = errMayBeNumberedOtherwise
 	}
-	if err != nil || len(found) == 0 {
-		return l.numberings()[0], true, err
+	switch {
+	case err == nil && len(found) == 0 && l.firstMended && lister.CutOff:
+		return 0, false, errFirstRowChanged
+	case len(found) == 0 && l.firstMended:
+		return firstApart, true, err
+	case err != nil || len(found) == 0:
+		return byRecord, true, err
 	}
 	survey.begun = true
 	if l.Replay {
@@ -88,21 +96,19 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	return found.numbering(source, l.numberings(), func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
 }
 
-// isFirstUnplaced reports whether the file's first record takes no place, as a row of CSV without headings may not.
+// isFirstUnplaced reports whether the file's first row takes no place, though it has no headings.
 func (l Load) isFirstUnplaced(survey Survey) bool {
 	text, err := l.text(survey.file, io.Discard)
 	if err != nil {
 		return false
 	}
 	first, _ := splitter(text, l.Mapping)()
-	return first.unplaced
+	return first.unplaced && l.Mapping.Columns != nil
 }
 
 // numberings returns those that the file may have been begun under, the likeliest first.
 func (l Load) numberings() []numbering {
-	if l.firstMended {
-		return []numbering{firstApart}
-	} else if l.Mapping.Columns != nil {
+	if l.Mapping.Columns != nil {
 		return []numbering{byRecord, byEvent, firstApart}
 	}
 	return []numbering{byRecord, byEvent}
@@ -152,8 +158,8 @@ func (stored batches) numbering(source string, among []numbering, records func(n
 			return n, free > 0, err
 		}
 	}
-	if _, free, err := stored.compare(records(among[0])); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
-		return among[0], false, err
+	if _, free, err := stored.compare(records(byRecord)); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
+		return byRecord, false, err
 	}
 	return 0, false, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
 		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}

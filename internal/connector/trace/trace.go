@@ -165,7 +165,7 @@ func endsLinesWithCR(text []byte) bool {
 type rawRecord struct {
 	line     int
 	place    uint64
-	unplaced bool
+	unplaced bool           // the file's first row has taken no place
 	values   mapping.Record // unless it is bad beyond a doubt
 	bad      error
 	text     func() string           // until the next is read

@@ -33,17 +33,34 @@ func (w way) oddity() string {
 	return ""
 }
 
-func (w way) fromSecondRow() bool { return w.survey.firstUnplaced || w.numbering == firstApart }
+func (w way) fromSecondRow() bool {
+	return w.survey.firstUnplaced || w.firstMended || w.numbering == firstApart
+}
 
 func (w way) name() string {
-	if !w.byFields() {
-		return fmt.Sprint(len(w.Mapping.Shapes), w.fromSecondRow(), w.survey.twoContents && !w.kept)
+	if w.byFields() {
+		return w.Mapping.Identity.Digest() + w.eventNames()
 	}
-	name := w.Mapping.Identity.Digest()
+	_, names := w.openChoice()
+	return fmt.Sprint(len(w.Mapping.Shapes), w.fromSecondRow(), w.survey.twoContents && !w.kept) + names
+}
+
+func (w way) eventNames() (names string) {
 	for _, shape := range w.Mapping.Shapes {
-		name += shape.Suffix()
+		names += shape.Suffix()
 	}
-	return name
+	return names
+}
+
+// openChoice returns the part of the way that has too many rivals to ask for each, if any.
+func (w way) openChoice() (of, choice string) {
+	switch {
+	case w.byFields():
+		return "identity", w.Mapping.Identity.Digest()
+	case len(w.Mapping.Shapes) > 1: // whose seqs go by the order of their names
+		return "names of events", w.eventNames()
+	}
+	return "", ""
 }
 
 func fileClaim(source string, schemes ...string) stored.Claim {
@@ -58,18 +75,18 @@ func firstRowClaim(source string, unplaced bool) stored.Claim {
 	return stored.Claim{Source: source, Content: "seqs begin at the second row", Schemes: []string{fmt.Sprint(unplaced)}}
 }
 
-// identityBits spells out a part of the identity's hash, or its opposite. Claims can't be listed, but another identity shows in those.
-func (w way) identityBits(opposite int) (claims []stored.Claim) {
-	for i := range stored.AnnouncedBits {
-		bit := stored.AnnouncedBit(w.Mapping.Identity.Digest(), i) ^ opposite
-		claims = append(claims, stored.Claim{Source: w.file, Content: "identity", Schemes: []string{fmt.Sprint(i, bit)}})
+// choiceBits spells out a part of the openChoice's hash, or its opposite. Claims can't be listed, but another choice shows in those.
+func (w way) choiceBits(opposite int) (claims []stored.Claim) {
+	of, choice := w.openChoice()
+	for i := 0; of != "" && i < stored.AnnouncedBits; i++ {
+		claims = append(claims, stored.Claim{Source: w.file, Content: of, Schemes: []string{fmt.Sprint(i, stored.AnnouncedBit(choice, i)^opposite)}})
 	}
 	return claims
 }
 
 var (
 	errOtherIdentity = &client.Error{Reason: client.IdentityReused, Message: "the file has been begun by a mapping with another identity, or other names under events, " +
-		"and would count twice; if this mapping makes other events of it, give a --source of its own"}
+		"and would count twice; if this mapping makes other events of it, or no run has stored any, give a --source of its own"}
 	errOtherSpacing = &client.Error{Reason: client.IdentityReused,
 		Message: "the file has been begun under a mapping with more or fewer events, and would count twice; send it with that mapping"}
 	errOtherFirstRow = &client.Error{Reason: client.IdentityReused,
@@ -101,12 +118,12 @@ func (w way) claims(ctx context.Context, c stored.Cluster, agreed bool) ([]store
 		}
 	}
 	// Version 4 refuses a file that is claimed under no scheme that it knows.
-	switch shutOut := w.respells || w.survey.twoContents && !w.kept; {
-	case !w.byFields() && shutOut:
-		return claims, nil
+	switch {
+	case !w.byFields() && w.oddity() != "":
+		return append(claims, w.choiceBits(0)...), nil
 	case !w.byFields():
 		return claims[1:], nil
-	case shutOut:
+	case w.respells || w.survey.twoContents && !w.kept:
 		claims[0].Schemes = claims[0].Schemes[1:]
 	}
 	made, err := stored.WhichMade(ctx, c, claims[0], mendedClaim(w.file))
@@ -114,7 +131,7 @@ func (w way) claims(ctx context.Context, c stored.Cluster, agreed bool) ([]store
 		claims = slices.Insert(claims, 0, mendedClaim(w.file))
 	}
 	if !agreed {
-		claims = append(claims, w.identityBits(0)...)
+		claims = append(claims, w.choiceBits(0)...)
 	}
 	return claims, err
 }
@@ -157,9 +174,11 @@ func (w way) refuseRivals(ctx context.Context, c stored.Cluster) error {
 			rivals = append(rivals, spacingClaim(w.file, shapes))
 		}
 	}
-	if w.byFields() {
-		rivals = append(rivals, w.identityBits(1)...)
-	} else if rivals = append(rivals, stored.Claim{Source: w.file, Content: "identity"}); w.Mapping.Columns != nil {
+	rivals = append(rivals, w.choiceBits(1)...)
+	if !w.byFields() {
+		rivals = append(rivals, stored.Claim{Source: w.file, Content: "identity"})
+	}
+	if !w.byFields() && w.Mapping.Columns != nil {
 		rivals = append(rivals, firstRowClaim(w.file, !w.fromSecondRow()))
 	}
 	held, err := stored.WhichHeld(ctx, c, rivals...)

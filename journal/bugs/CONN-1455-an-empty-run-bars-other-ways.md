@@ -1,0 +1,9 @@
+# CONN-1455: A run that stored nothing bars other ways of sending its file
+
+**Open.** Found by a test of [CONN-606's fix](CONN-606-a-file-gains-an-identity-in-a-cut.md) on real processes, which caused it.
+
+**How it shows.** All rows were dead letters, as too old. The mended mapping has an identity, and is refused. Two rival runs can also both lose.
+
+**Cause.** A claim without batches looks like that of a run which is about to send, and can't be taken back. To pass over it would let two runs at once count a file twice. The refusal says to give another `--source`.
+
+**Test.** `TestARunThatStoredNothingBarsNoOtherWay` in internal/connector/trace.
