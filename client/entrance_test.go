@@ -118,3 +118,35 @@ func TestAGivenNodeThatFailsProbesIsReadAgainOnceItGivesRoutes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// GATE-1056.
+func TestALoadBalancerThatRefusesProbesIsReadAgainAfterItFails(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	f := newFakeCluster()
+	f.onlyHTTP.Store(true)
+	f.each(0, (*fakeNode).kill)
+	f.each(1, (*fakeNode).kill)
+	var down atomic.Bool
+	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path = strings.TrimPrefix(r.URL.Path, "/regions/east"); {
+		case r.URL.Path == "/healthz":
+			w.WriteHeader(http.StatusNotFound)
+		case down.Load():
+			w.WriteHeader(http.StatusBadGateway)
+		case r.URL.Path != "/v1/routes": // the fake has no REST
+			f.regions[0][0].server.Config.Handler.ServeHTTP(w, r)
+		}
+	}))
+	defer balancer.Close()
+	c := must(client.Dial(ctx, client.Config{URLs: []string{balancer.URL}, Pinned: true}))
+	defer c.Close()
+	down.Store(true)
+	brief, end := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer end()
+	c.Cell(brief, someCell, client.ReadOptions{})
+	down.Store(false)
+	if _, err := c.Cell(ctx, someCell, client.ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+}

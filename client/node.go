@@ -94,9 +94,20 @@ func (n *node) resting() *Error {
 	return nil
 }
 
+var errNotOK = errors.New("the status is not 200")
+
 // ping fails on any status but 200, which is how a proxy reports a node's silence.
+// A proxy may also keep /healthz to itself, but none that a Client works through refuses the routes.
 func ping(ctx context.Context, via *http.Client, url string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
+	err := getOK(ctx, via, url+"/healthz")
+	if errors.Is(err, errNotOK) {
+		return getOK(ctx, via, url+"/v1/routes")
+	}
+	return err
+}
+
+func getOK(ctx context.Context, via *http.Client, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
@@ -107,7 +118,7 @@ func ping(ctx context.Context, via *http.Client, url string) error {
 	defer resp.Body.Close()
 	io.CopyN(io.Discard, resp.Body, 1<<10) // an unread body would close the connection, and a slow node is pinged ten times a second
 	if resp.StatusCode != http.StatusOK {
-		return errors.New(resp.Status)
+		return errNotOK
 	}
 	return nil
 }
