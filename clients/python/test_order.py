@@ -14,6 +14,7 @@ from unittest import mock
 
 from twinsurge import Client, Error
 from twinsurge._mirror import Mirror, _Price
+from twinsurge._nodes import _decode
 
 CELLS = ["892a100d203ffff", "892a100d207ffff", "892a100d20bffff"]
 ROUTES = {"resolution": 9, "regions": [{"name": "east", "nodes": [{"url": "http://east"}]}]}
@@ -109,6 +110,13 @@ class RefusedTest(unittest.TestCase):
                           for r, owner in [(ours, "west"), (theirs, "east")])  # fmt: skip
             client = mock.MagicMock(_pinned=False, _ask=mock.Mock(return_value=east), _first_answer=mock.Mock(return_value=west))
             self.assertEqual(len(Client.read_area(client)["refused"]), kept, (ours, theirs))
+
+
+class DecodeTest(unittest.TestCase):
+    def test_a_policys_versions_are_ints_and_its_text_stays_text(self):
+        text = {"target": "2", "set_by": "007"}
+        policy = _decode(json.dumps({"version": "9", "replaces": ["7", str(2**63 + 1)], **text}))
+        self.assertEqual(policy, {"version": 9, "replaces": [7, 2**63 + 1], **text})
 
 
 class ErrorTest(unittest.TestCase):

@@ -19,6 +19,8 @@ _MAX_IDLE = 8  # connections kept to each node
 # For the refusals that carry no reason, such as a proxy's. Any other from 300 to 499 is "rejected".
 _REASONS = {401: "unauthenticated", 403: "forbidden", 408: "unavailable", 413: "too_large", 414: "too_large", 429: "overloaded", 431: "too_large"}
 _TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products", "cluster"}  # which may be all digits
+_TEXT_FIELDS |= {"target", "set_by", "lifted_by", "signal", "node", "message"}
+_NUMBER_LISTS = {"replaces"}
 
 
 class Error(Exception):
@@ -44,11 +46,17 @@ def _is_number(field: str, text: str) -> bool:
     return field not in _TEXT_FIELDS and (text.lstrip("-") if field == "sum" else text).isdecimal()
 
 
+def _typed(field: str, value: Any) -> Any:
+    if field in _NUMBER_LISTS and isinstance(value, list):
+        return [int(text) for text in value]
+    return int(value) if isinstance(value, str) and _is_number(field, value) else value
+
+
 def _decode(text):
     """Parses an answer, turning its 64-bit integers from strings into ints."""
 
     def convert(fields):
-        return {k: int(v) if isinstance(v, str) and _is_number(k, v) else v for k, v in fields.items()}
+        return {k: _typed(k, v) for k, v in fields.items()}
 
     return json.loads(text, object_hook=convert)
 
