@@ -66,6 +66,15 @@ func TestConsoleShowsNothingAsWhatItIsNot(t *testing.T) {
 		p.run("window.fetch = direct")
 	}
 
+	// WEB-1052. No answer is signed, as by version 4, and the routes name another cluster, and then this one.
+	p.shows("#west .title", "events/s")
+	p.run(`window.foreign = true; window.fetch = async (...call) => { const r = await direct(...call), answer = await r.json();
+		if (foreign && answer.cluster) answer.cluster = "0123456789abcdef";
+		return Response.json(answer, {status: r.status}) }`)
+	p.shows("#link", "No answer from east or west")
+	p.run("window.foreign = false")
+	p.shows("#west .title", "events/s")
+
 	// WEB-102. No call ends, not even by its deadline.
 	p.shows("#west .title", "events/s")
 	p.run("window.fetch = () => new Promise(() => {})")

@@ -18,15 +18,30 @@ export class Refusal extends Error {
 
 let cluster; // the first to answer
 
-async function call(url, body, region) {
+function request(url, body) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(url, {
+  return fetch(url, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(patienceMs),
   });
-  const [theirs, side] = ["Twinsurge-Cluster-Name", "Twinsurge-Region"].map((name) => response.headers.get(name));
+}
+
+// author returns the cluster and region that gave a response. Version 4 signs none, and names them only in its routes.
+async function author(node, response) {
+  const signature = ["Twinsurge-Cluster-Name", "Twinsurge-Region"].map((name) => response.headers.get(name));
+  if (signature.some(Boolean) || (!response.ok && !cluster)) return signature; // a proxy may be the first to ask for a token
+  const routes = await request(`${node}/v1/routes`);
+  if (!routes.ok) throw new Error(`status ${routes.status} from what may be no node of this cluster`);
+  const named = await routes.json();
+  if (!named.cluster) throw new Error("a node of an unnamed cluster has this address");
+  return [named.cluster, named.regions[0]?.name];
+}
+
+async function call(node, path, body, region) {
+  const response = await request(node + path, body);
+  const [theirs, side] = await author(node, response);
   if (theirs && theirs !== (cluster ??= theirs)) throw new Error(`a node of cluster ${theirs} has this address`);
   if (side && region && side !== region) throw new Error(`a node of ${side} has this address`);
   const answer = await response.json();
@@ -38,7 +53,7 @@ async function firstAnswer(nodes, path, body, region) {
   let failure = new Error("no node is known");
   for (const url of [...nodes]) {
     try {
-      return await call(url + path, body, region);
+      return await call(url, path, body, region);
     } catch (error) {
       if (error.needsToken || error.final) throw error;
       if (nodes[0] === url) nodes.push(nodes.shift());
@@ -52,7 +67,7 @@ async function firstAnswer(nodes, path, body, region) {
 // or a tunnel, the nodes' own addresses may be out of the browser's reach.
 // Returns the resolution of the cluster's cells, and its products.
 export async function learnRoutes(seeds) {
-  const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(`${seed}/v1/routes`)])).catch(async (all) => {
+  const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(seed, "/v1/routes")])).catch(async (all) => {
     const refused = all.errors.find((error) => error.needsToken);
     if (refused) throw refused;
     return [null, await firstAnswer([...urls.east, ...urls.west], "/v1/routes")];
