@@ -339,3 +339,36 @@ func TestATakeoverLateInACutKeepsEpochsInOrder(t *testing.T) {
 		healLink()
 	})
 }
+
+// ORD-105.
+func TestARegionThatSendsAndHearsNothingIsTakenOver(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		heal := r.Network.Sever(func(from, to *world.Machine) bool { return west.find(to.Name) != nil && west.find(from.Name) == nil })
+		east.expectTakeover()
+		r.pass(30 * time.Second)
+		for _, cell := range r.clients.cells {
+			if east.priced(cell) == 0 {
+				r.fail(fmt.Errorf("not priced: %v, by the survivor", cell))
+			}
+		}
+		heal()
+		r.awaitWitness()
+	})
+}
+
+// Neither asks for support by then, so only the answer to a check can show that the witness is back.
+func TestRegionsThatHeardNobodyPriceAgainOnHearingTheWitness(t *testing.T) {
+	witnessScenario(t, func(r *run, east, west *region) {
+		defer cutRegions(east, 0)()
+		healEast, healWest := east.loseWitness(), west.loseWitness()
+		r.pass(10 * time.Second)
+		healEast()
+		healWest()
+		r.pass(10 * time.Second)
+		for _, cell := range r.clients.cells {
+			if east.priced(cell) == 0 && west.priced(cell) == 0 {
+				r.fail(fmt.Errorf("neither region has a price for %v", cell))
+			}
+		}
+	})
+}

@@ -32,6 +32,9 @@ func (o *Ownership) MayAnswer(check *witnesspb.Ask, s Standing) bool {
 	return o.Tip.Open() && !s.Dormant && check.Life >= uint32(twinLife) && proto.Equal(check.Pair, o.support.Pair)
 }
 
+// HearCheck notes that a Check was answered.
+func (o *Ownership) HearCheck() { o.support.Hear(o.Uptime()) }
+
 // Answer returns the committed zones, for the twin's Check.
 func (o *Ownership) Answer(check *witnesspb.Ask) *witnesspb.Answer {
 	return &witnesspb.Answer{Ask: check.Ticket, OnlyZones: true, Zones: o.Applied.Ownership().Zones(), Pair: check.Pair, Life: check.Life}

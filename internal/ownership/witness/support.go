@@ -63,6 +63,9 @@ type Support struct {
 	witnessHeardAt time.Duration
 	// promptAt is when either supporter last answered as soon as a read needs it to.
 	promptAt time.Duration
+	// heardAt is when anything last came from either, and unanswered how often the witness has been asked since.
+	heardAt    time.Duration
+	unanswered int
 
 	committed Decision
 	// waitingSince is when the first entry after the last commit was proposed, or zero.
@@ -85,7 +88,7 @@ type Decision struct {
 // NewSupport begins at an election. table holds all that earlier leaders committed.
 func NewSupport(c Config, table *lease.Table, now time.Duration) *Support {
 	return &Support{Config: c, twin: supporter{askedAt: now}, witness: supporter{askedAt: now}, steadySince: now,
-		twinHeardAt: now, witnessHeardAt: now, promptAt: now, twinStance: table.TwinStance()}
+		twinHeardAt: now, witnessHeardAt: now, promptAt: now, heardAt: now, twinStance: table.TwinStance()}
 }
 
 func (s *Support) ticket(now time.Duration) *witnesspb.Ticket {
@@ -96,7 +99,7 @@ func (s *Support) ticket(now time.Duration) *witnesspb.Ticket {
 func (s *Support) Greet(committed *lease.Table, now time.Duration) (ask *witnesspb.Ask, answer *witnesspb.Answer) {
 	if s.HasWitness || committed.Stance() != nil || committed.TwinStance() != nil {
 		ask = &witnesspb.Ask{Ticket: s.ticket(now), Stance: committed.Stance(), HasWitness: s.HasWitness}
-		if s.stalled(now) {
+		if s.stalled(now) || s.deaf(committed) {
 			ask.Ticket = nil
 		}
 	}
@@ -108,7 +111,8 @@ func (s *Support) Greet(committed *lease.Table, now time.Duration) (ask *witness
 
 // TwinAsked notes a greeting's ask, which may be nil.
 func (s *Support) TwinAsked(ask *witnesspb.Ask, now time.Duration) {
-	if ask != nil && ask.Ticket == nil { // the twin is stalled
+	s.Hear(now)
+	if ask != nil && ask.Ticket == nil { // the twin is stalled or deaf
 		return
 	}
 	s.twinHeardAt, s.twinHasWitness = now, ask.GetHasWitness()
@@ -124,6 +128,9 @@ func (s *Support) AskWitness(committed *lease.Table, now time.Duration) *witness
 		return nil
 	}
 	s.askedAt = now
+	if s.unanswered++; s.deaf(committed) {
+		return s.Check(committed, 0) // which is no sign of life, and confirms no read
+	}
 	life, twinLife := committed.Lives()
 	return &witnesspb.Ask{Ticket: s.ticket(now), Stance: committed.Stance(), Pair: s.Pair, Region: uint32(s.Region), PeriodMs: s.Period.Milliseconds(),
 		Zones: committed.Zones(), ActedOn: s.committed.answered, WantsFence: s.wouldTakeOver(committed, now), Life: uint32(life), TwinLife: uint32(twinLife)}
@@ -140,6 +147,7 @@ func (s *Support) Check(committed *lease.Table, seq uint64) *witnesspb.Ask {
 // It believes an answer only if the ask was made after the last one came. So it acts on them
 // in the order of their making, also across the witness's restarts, and an overtaken fence is void.
 func (s *Support) WitnessAnswered(answer *witnesspb.Answer, now time.Duration) bool {
+	s.Hear(now)
 	if answer.Ask.GetIssuer() != s.Nonce || time.Duration(answer.Ask.Number) <= s.witnessHeardAt {
 		return false
 	}
@@ -220,7 +228,7 @@ func (s *Support) nextStance(stance *leasepb.Stance, commit event.Millis, byOper
 		return become(leasepb.Mode_MODE_ASKING)
 	case mode == leasepb.Mode_MODE_EXEMPT && s.doubts:
 		return become(leasepb.Mode_MODE_ASKING)
-	case mode == leasepb.Mode_MODE_BOUND && (s.lacks(s.twin, now) || s.lacks(s.witness, now) || s.tooFar(now)):
+	case mode == leasepb.Mode_MODE_BOUND && s.hears(now) && (s.lacks(s.twin, now) || s.lacks(s.witness, now) || s.tooFar(now)):
 		return become(leasepb.Mode_MODE_ASKING)
 	case mode != leasepb.Mode_MODE_BOUND && s.has(s.twin, now) && s.has(s.witness, now) && s.near(now):
 		return become(leasepb.Mode_MODE_BOUND)
@@ -237,6 +245,19 @@ func (s *Support) Committed(d Decision) { s.committed, s.waitingSince = d, 0 }
 // so it asks for none, and is then as silent as a dead one to both supporters.
 func (s *Support) stalled(now time.Duration) bool {
 	return s.waitingSince != 0 && now-s.waitingSince > s.Period/3
+}
+
+// Hear notes that something has come from the twin or the witness.
+func (s *Support) Hear(now time.Duration) { s.heardAt, s.unanswered = now, 0 }
+
+// hears reports whether an answer to a request for an exemption could be expected. If not, the request would only hold off a takeover.
+// When both supporters fall silent at once, this ends before either is lacked.
+func (s *Support) hears(now time.Duration) bool { return now-s.heardAt <= 3*s.Period/asksPerPeriod }
+
+// deaf reports whether a bound log has stopped hearing both supporters. They may still hear it, and can't
+// know that their answers are lost. So it asks for no support, as if it were stalled, until one is heard again.
+func (s *Support) deaf(committed *lease.Table) bool {
+	return bound(committed.Stance()) && s.unanswered > asksPerPeriod/2
 }
 
 // Left returns how much longer the region may publish, or a period if there is no end to that.
