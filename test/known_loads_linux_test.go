@@ -203,7 +203,7 @@ func TestUnderLoadTheBenchmarkFillsFromOneSource(t *testing.T) {
 	o := runOn(t, clients, "timeout", "--signal", "INT", "75", binary, "bench", "--shape", "one-source", "--scale", "0.25", "--reads", "0",
 		"--node-cores", nodes, "--fill", "10s", "--settle", "1s", "--duration", "3s")
 	if exit, failed := errors.AsType[*exec.ExitError](o.err); failed && exit.ExitCode() == timedOut {
-		known.ByChance(t, "JUDGE-17").Fatalf("a run of 14 s had not ended after 75")
+		t.Fatalf("a run of 14 s had not ended after 75")
 	}
 	must(t, o.err)
 }

@@ -17,6 +17,5 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [quieter-client](quieter-client.patch) | 496acaca | The Go client sends a starved node fewer pings and calls. Intake showed no gain | [one-cpu-floods](../one-cpu-floods.md) |
 | [branchless-extras](branchless-extras.patch) | fc34cdbf | A read skips over a layer's extras without a branch. It gains about 0.2% of all CPU | [remaining-misses](../remaining-misses.md) |
 | [short-refusal-queue](short-refusal-queue.patch) | 5cb5db7c | Refusals wait less for their budget while connections grow. All three runs were worse | [connection-triage](../connection-triage.md#not-taken) |
-| [fill-of-one-source](fill-of-one-source.patch) | c499f8b3 | The benchmark's fill sends four ticks at once, however large, so that it ends with `--shape one-source`. It came after the release's last checks had begun | [final-timings](../runs/final-timings.md#one-source) |
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | d7c1b16d | Reads of windows ask another node's clock. It fails one of the gateway's tests, and costs a small cluster 20 to 47% more CPU | [REC-51](../bugs/REC-51-a-paused-node-calls-old-windows-whole.md) |

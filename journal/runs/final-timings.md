@@ -141,7 +141,7 @@ No shape that was measured costs more by its median. Those of `harsh` differ by 
 
 Version 4's fill never ended with `--shape one-source`, in all three runs, though the cluster took the whole 600,000 a second. The fill waits for each batch's ack, and closes a batch at 8,192 events.
 One 50 ms tick of that source has 12,000, so the fill gains on the clock only if an ack takes under 50 ms. Version 3's could, by [the half beat](../wake-ups.md#the-half-beat), and version 4's takes a whole beat.
-So **a sender that waits for each ack makes 20 requests a second**, fewer than in version 3. In one run of c499f8b3 the fill stuck in the same way, and with [four ticks in a batch](../patches/fill-of-one-source.patch) it ended in about 20 s.
+So **a sender that waits for each ack makes 20 requests a second**, fewer than in version 3. In one run of c499f8b3 the fill stuck in the same way, and with [four ticks in a batch](../bugs/JUDGE-17-the-fill-of-one-source-never-ends.md) it ended in about 20 s.
 
 ## Flink and Redis
 

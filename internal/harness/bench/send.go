@@ -16,6 +16,7 @@ import (
 const (
 	// While filling, a source joins its ticks into larger batches, one at a time.
 	fillEvents = 8192
+	fillTicks  = 4 // at least, however large: an ack takes a tick, so one at a time would never catch up
 	fillSpan   = 2 * time.Second
 
 	resendShare     = 0.01
@@ -72,16 +73,22 @@ func (s *sender) fill(ctx context.Context) {
 		return time.Since(due) > fillSpan/2 && due.Before(s.start()) && ctx.Err() == nil
 	}
 	for more := true; more; {
-		s.events = s.events[:0]
-		for last := s.tick + int64(fillSpan/traffic.Tick); s.tick < last && len(s.events) < fillEvents && behind(); s.tick++ {
-			s.events = s.source.Append(s.events, s.tick)
-		}
+		s.gatherFill(behind)
 		more = behind() // before waiting for the ack, during which it always falls behind again
 		if len(s.events) > 0 {
 			_, err := s.client.Send(ctx, client.Batch{Source: s.client.Spread(s.source.Name), FirstSeq: s.seq, Events: s.events, NeverReused: true})
 			s.settle(len(s.events), err)
 			s.seq += uint64(len(s.events))
 		}
+	}
+}
+
+// gatherFill makes the fill's next batch.
+func (s *sender) gatherFill(behind func() bool) {
+	s.events = s.events[:0]
+	for ticks := 0; ticks < int(fillSpan/traffic.Tick) && (ticks < fillTicks || len(s.events) < fillEvents) && behind(); ticks++ {
+		s.events = s.source.Append(s.events, s.tick)
+		s.tick++
 	}
 }
 
