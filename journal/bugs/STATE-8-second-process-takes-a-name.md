@@ -10,7 +10,7 @@ A namesake of the planner itself was at first never refused, unless the planner 
 
 **Cost.** The region is degraded for 10 s after such a refusal.
 
-**What it leaves.** A second process that is started again and again can still take the name in a stall. The first then exits, and the region goes on as after the loss of that disk.
+**What it leaves.** A second process can [still take the name in a stall](OP-1401-a-namesake-takes-the-name-in-a-stall.md). The first then exits, and the region goes on as after the loss of that disk.
 That breaks no promise: it is one node returning on another disk, which a region bears with no loss, and nothing can tell it from a node that was replaced on purpose.
 
 **Tests.** `TestASecondProcessWithARunningNodesNameExits`, `TestANamesakeDoesNotTakeTheNameOfANodeThatStalls` and `TestANamesakeOfThePlannerExitsThoughItJoinsThroughAnother`.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,7 +43,11 @@ type namesake struct {
 	name        string
 	boot        uint64
 	first, last time.Duration
+	ended       bool // it or an earlier process at its address got errNameTaken
 }
+
+// namesakeMemory outlasts the longest pause of a supervisor that keeps starting one.
+const namesakeMemory = 2 * timing.Lately
 
 // errNameTaken ends a namesake. If it waited, it would take the name at the other's first stall.
 var errNameTaken = errors.New("each node needs a --name of its own")
@@ -65,7 +70,7 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 		return errors.New("the report names no node")
 	case !known && len(s.entries) >= maxNodes:
 		return fmt.Errorf("a region can have %d nodes at most", maxNodes)
-	case known && old.From.GetAddr() != r.From.GetAddr() && s.isFresh(old, size):
+	case known && old.From.GetAddr() != r.From.GetAddr() && (s.isFresh(old, size) || s.keptFrom(r, old)):
 		return s.refuseNamesake(r, old)
 	}
 	delete(s.namesakes, r.From.GetAddr())
@@ -84,18 +89,27 @@ func (s *census) plannerReport(r *pb.SyncRequest) planner.Report {
 		Streams: int(r.Report.Node.GetStreams()), Shards: r.Report.Shards, Ranges: r.Report.Ranges}
 }
 
+// keptFrom reports whether a silent node's name is kept from a namesake that has been started again. That one
+// is no successor, so the node has as long to come back from a stall as it has before any other replaces it.
+func (s *census) keptFrom(r *pb.SyncRequest, holder censusEntry) bool {
+	n := s.namesakes[r.From.GetAddr()]
+	return n.ended && n.name == holder.Report.GetMember().GetName() && s.now()-holder.at <= cmp.Or(s.cfg.ReplaceAfter, planner.DefaultReplaceAfter)
+}
+
 // refuseNamesake is final only once the holder has reported again. Until then it may be dead, and this its successor.
 func (s *census) refuseNamesake(r *pb.SyncRequest, holder censusEntry) error {
 	addr, name := r.From.GetAddr(), holder.Report.GetMember().GetName()
 	n, known := s.namesakes[addr]
 	if !known || n.boot != r.Boot {
-		n = namesake{name: name, boot: r.Boot, first: s.now()}
+		n = namesake{name: name, boot: r.Boot, first: s.now(), ended: n.ended && n.name == name}
 	}
+	final := holder.at > n.first+timing.Silence // a dead node's last report may have been on its way
+	n.ended = n.ended || final
 	if n.last = s.now(); known || len(s.namesakes) < maxNodes {
 		s.namesakes[addr] = n
 	}
 	err := fmt.Errorf("a node named %s is already running at %s", name, holder.From.GetAddr())
-	if holder.at > n.first+timing.Silence { // a dead node's last report may have been on its way
+	if final {
 		return fmt.Errorf("%w: %w", err, errNameTaken)
 	}
 	return err
@@ -105,9 +119,11 @@ func (s *census) refuseNamesake(r *pb.SyncRequest, holder censusEntry) error {
 func (s *census) lateNamesakes() (refused []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.namesakes, func(_ string, n namesake) bool { return s.now()-n.last > timing.Gone })
+	maps.DeleteFunc(s.namesakes, func(_ string, n namesake) bool { return s.now()-n.last > namesakeMemory })
 	for _, addr := range slices.Sorted(maps.Keys(s.namesakes)) {
-		refused = append(refused, fmt.Sprintf("a second process named %s, at %s, was refused", s.namesakes[addr].name, addr))
+		if n := s.namesakes[addr]; s.now()-n.last <= timing.Gone {
+			refused = append(refused, fmt.Sprintf("a second process named %s, at %s, was refused", n.name, addr))
+		}
 	}
 	return refused
 }
