@@ -29,9 +29,9 @@ type stallWatch struct {
 type slowStreak struct{ began, ended, quickest time.Duration }
 
 // slowSyncs returns the quickest of the latest syncs, if each was slow for timing.Fresh or more, and otherwise zero.
-// A call that hangs counts as stalled does.
+// A call that hangs counts once it is stuck.
 func (w *stallWatch) slowSyncs() time.Duration {
-	hung := w.stalled()
+	hung := w.stuck()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if s := w.streak; s.ended-s.began >= timing.Fresh && w.now()-s.ended < timing.Gone {
@@ -63,9 +63,14 @@ func watchStalls(disk vfs.FS, now func() time.Duration) *stallWatch {
 }
 
 // stalled returns how long a call has taken, if that is over timing.SlowCall, and otherwise zero.
-// While no other sync ends, it is the disk that hangs and not a large file, so timing.Stuck is enough.
+// While no other sync ends, it is the disk that hangs and not a large file, so timing.Fresh is enough.
 // One that has ended counts for as long again, by when the next would show if it hangs too.
-func (w *stallWatch) stalled() (longest time.Duration) {
+func (w *stallWatch) stalled() time.Duration { return w.longest(timing.Fresh) }
+
+// stuck is stalled for those who take work from the node. It waits longer, since a shared disk can stall every node for seconds.
+func (w *stallWatch) stuck() time.Duration { return w.longest(timing.Stuck) }
+
+func (w *stallWatch) longest(withoutSync time.Duration) (longest time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.now()
@@ -73,7 +78,7 @@ func (w *stallWatch) stalled() (longest time.Duration) {
 		longest = w.lastSlow.took
 	}
 	for _, begun := range w.begun {
-		if now-begun > timing.SlowCall || now-max(begun, w.syncedAt) > timing.Stuck {
+		if now-begun > timing.SlowCall || now-max(begun, w.syncedAt) > withoutSync {
 			longest = max(longest, now-begun)
 		}
 	}

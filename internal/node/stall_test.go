@@ -6,8 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestADiskThatHangsShowsUntilItHasKeptUpForAWhile(t *testing.T) {
@@ -76,11 +74,16 @@ func TestADiskOnWhichNoSyncEndsShowsSooner(t *testing.T) {
 }
 
 func TestADiskThatHangsShowsWithinAFailover(t *testing.T) {
-	bug := known.Bug(t, "PROM-13")
 	var now time.Duration
 	watch := watchStalls(nil, func() time.Duration { return now })
 	watch.begin()
 	if now += 4 * time.Second; watch.stalled() == 0 {
-		bug.Errorf("a hang of %v doesn't show", now)
+		t.Errorf("a hang of %v doesn't show", now)
+	}
+	if watch.stuck() != 0 {
+		t.Error("so short a hang takes the node out of service")
+	}
+	if now += 2 * time.Second; watch.stuck() != now {
+		t.Errorf("a hang of %v leaves the node in service", now)
 	}
 }

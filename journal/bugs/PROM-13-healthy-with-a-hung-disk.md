@@ -8,7 +8,8 @@
 
 **Cost.** Two short locks for each write or sync.
 
-**What is left.** A hang goes unseen for its first 5 s, or 10 s while other syncs end, as beside a large file: `TestADiskOnWhichNoSyncEndsShowsSooner`.
-A shorter limit was not tried. A shared disk can stall every node for seconds, and a load balancer would then drop them all. `TestADiskThatHangsShowsWithinAFailover` is marked.
+**It then still took 5 s**, or 10 s while other syncs end, as beside a large file: `TestADiskOnWhichNoSyncEndsShowsSooner`.
+That limit was for the load balancer's sake, which would drop every node when a shared disk stalls. So `/readyz` and the planner keep it, and status alone names the disk once no sync has ended for 2 s.
+The cost is a degraded verdict in such a stall. `TestADiskThatHangsShowsWithinAFailover` fails without that.
 
 **Tests.** `TestARegionIsNotHealthyWhileANodesFsyncHangs`, `TestADiskThatHangsShowsUntilItHasKeptUpForAWhile` and `TestANodeThatAnswersAndIsOfNoUseIsNotHealthy`.

@@ -10,5 +10,5 @@
 
 **Tests.** `TestARegionThatRestartsIsHealthyOnlyOnceItsRangesHavePublishers` in test, a case of `TestProblems` in internal/cluster/health, and `status_test.go` in internal/cli.
 
-**Those 5 s stay.** Reports are taken at different times, so a shorter limit would call a region degraded when a lease changes hands. It was not tried.
-A whole fix has each log's leader report for how long a lease has been free. `TestARegionIsNotHealthyOnceItsLeasesHaveRunOut` is marked.
+**Those 5 s are now 2.** Reports are about a second apart, so only a handover that itself takes over a second can make a region degraded for a moment. That is the cost.
+`TestARegionIsNotHealthyOnceItsLeasesHaveRunOut` fails with 5 s. As a marked test it asked the simulator's own verdict, which takes no notice of publishers, so no fix could have passed it. It now reads the copies' reports.

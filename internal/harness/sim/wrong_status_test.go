@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,14 +12,21 @@ import (
 )
 
 func TestARegionIsNotHealthyOnceItsLeasesHaveRunOut(t *testing.T) {
-	showBug(t, "STATE-17", "healthy with no publisher", calmRegions(3, 1), func(r *run, east, _ *region) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		defer release()
 		r.Network.Lose = func(msg any) bool { _, renewal := msg.(*leasepb.Renewal); return renewal }
 		defer func() { r.Network.Lose = nil }()
 		r.pass(r.shape.cluster.Lease + 3*time.Second)
-		if _, given := east.priceNow(cells[0]); !given && r.unhealthy() == nil {
-			r.fail(errors.New("status says healthy with no publisher"))
+		if _, given := east.priceNow(cells[0]); given {
+			r.fail(errors.New("the lease has not run out"))
+		}
+		for _, n := range east.nodes { // health's TestProblems goes on from such reports
+			for _, c := range n.RangeStatus() {
+				if c.State == "serving" && !c.OnStandby {
+					r.fail(fmt.Errorf("status takes %s for a publisher", n.Name))
+				}
+			}
 		}
 	})
 }

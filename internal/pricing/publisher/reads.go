@@ -203,7 +203,7 @@ func (p *Publisher) Term(id event.Range) (term uint64) {
 
 // OnStandby reports whether this node serves a range, and has not held its lease lately.
 func (p *Publisher) OnStandby(id event.Range) (idle bool) {
-	p.with(id, func(r *priced, _ replica.Locked) { idle = r.heldAt == 0 || p.env.Uptime()-r.heldAt > timing.Stuck })
+	p.with(id, func(r *priced, _ replica.Locked) { idle = r.heldAt == 0 || p.env.Uptime()-r.heldAt > timing.Fresh })
 	return idle
 }
 
