@@ -34,7 +34,8 @@ type Core struct {
 	MaxShards       int // the most logs that the cluster can grow to; event.MaxShards if zero
 	FS              vfs.FS
 	Dir             string
-	Witness         string // its peer address; empty for none
+	LowOnInodes     func() bool // may be nil
+	Witness         string      // its peer address; empty for none
 	Log             shard.Tuning
 	CheckpointEvery time.Duration
 	ReplaceAfter    time.Duration
@@ -115,7 +116,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		cfg := checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background,
-			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, ThirdCopyLag: c.thirdCopyLag()}
+			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, LowOnInodes: c.LowOnInodes, ThirdCopyLag: c.thirdCopyLag()}
 		if c.PassiveFrom >= 0 {
 			cfg.Publishes = func(r event.Range) bool { return leases.Keeps(r, a.State.Head(r.LeaseShard(c.Cluster.Shards))) }
 			cfg.Late = leases.Late

@@ -1,6 +1,6 @@
 # STATE-602: Checkpoints use up the spare inodes
 
-It is open, and [a script](../../test/openbugs/record/STATE-602-checkpoints-use-up-the-ballast-of-inodes) shows it. No fix has been tried.
+**Fixed.**
 
 **Found by** a check of full disks on real processes.
 
@@ -8,4 +8,9 @@ It is open, and [a script](../../test/openbugs/record/STATE-602-checkpoints-use-
 
 **Cause.** internal/platform/inodes releases its 256 spare inodes to any writer, and checkpoints take a file each.
 
-**A possible fix.** Keep the last ones for the logs.
+**Fix.** While inodes are scarce, a round joins the small packs, as a binary counter carries. The number of files then grows with the logarithm of the rounds, and by one for each 16 to 32 MiB that must be kept.
+Keeping the last inodes for the logs was not chosen: checkpoints would fail, so no log would be trimmed, and its segments would use those up too.
+
+**Cost.** Up to 32 MiB more are written in such a round.
+
+**Test.** `TestRoundsTakeFewFilesWhileInodesAreScarce`, which fails without the fix. The script on real processes now holds, with 8 files of checkpoints after 215 s.

@@ -42,8 +42,11 @@ func (d *Disk) Low() bool {
 }
 
 func (d *Disk) cuts(usage vfs.DiskUsage) bool {
-	return usage.AvailBytes > d.BytesWhenLow && d.Free(d.Dir) < lowBelow
+	return usage.AvailBytes > d.BytesWhenLow && d.Scarce()
 }
+
+// Scarce reports whether few inodes are free, however many bytes are.
+func (d *Disk) Scarce() bool { return d.Free(d.Dir) < lowBelow }
 
 // Run tends the ballast until ctx ends.
 func (d *Disk) Run(ctx context.Context, logger *slog.Logger) {

@@ -29,6 +29,7 @@ type Config struct {
 
 	DiskReserve  int64         // bytes of the disk that are kept for rounds of checkpoints: see room.go
 	LogBytes     func() int64  // how much of the disk the node's logs take; may be nil
+	LowOnInodes  func() bool   // may be nil
 	ThirdCopyLag time.Duration // that of the logs' feed.Tracker; zero is no limit
 
 	Background actor.Background // for commits between rounds

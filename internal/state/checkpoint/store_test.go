@@ -83,6 +83,34 @@ func roundHeld(t *testing.T, s *store) (round int) {
 	return round
 }
 
+// STATE-602.
+func TestRoundsTakeFewFilesWhileInodesAreScarce(t *testing.T) {
+	disk, limit := vfs.NewMem(), usualEffort
+	s := mustOpen(disk)
+	limit.joins = true
+	var pieces []window.Piece
+	for round := range uint64(300) {
+		b, data := s.begin(), noise(round, 1000)
+		pieces = append(pieces, window.Piece{ID: idOf(data), Size: int64(len(data)), Meta: []byte{1}})
+		b.add(idOf(data), data, false)
+		b.set(&Manifest{At: Positions{{Closed: event.Millis(round)}, {}}, Pieces: slices.Clone(pieces)})
+		b.relocate(nil, limit)
+		if err := b.commit(); err != nil {
+			t.Fatal(err)
+		}
+		s.sweep(nil)
+		if files := len(must(disk.List(testDir))); files > 16 {
+			t.Fatalf("round %d left %d files", round, files)
+		}
+	}
+	s = mustOpen(disk)
+	for round, p := range pieces {
+		if got, err := readPiece(s, p); !bytes.Equal(got, noise(uint64(round), 1000)) {
+			t.Fatalf("the piece of round %d is wrong (%v)", round, err)
+		}
+	}
+}
+
 func TestCrashAtEveryWrite(t *testing.T) {
 	disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	var committed, crashes int

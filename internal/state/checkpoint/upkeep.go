@@ -76,6 +76,7 @@ type effort struct {
 	pieces int
 	waste  float64 // a pack is emptied if it wastes more than this for each byte that is needed
 	least  int64   // and more than this in all
+	joins  bool    // small packs are emptied too, to spare inodes
 }
 
 var usualEffort = effort{bytes: relocateBytes, pieces: relocatePieces, waste: 2, least: minWasteBytes}
@@ -113,8 +114,11 @@ type straggler struct {
 func (s *store) stragglers(pinned []*Manifest, limit effort) (all []straggler) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	needed := s.needed(pinned)
-	for _, p := range s.packs {
+	needed, joinFrom := s.needed(pinned), len(s.packs)
+	if limit.joins {
+		joinFrom = s.firstToJoin(needed, min(limit.bytes, relocateBytes))
+	}
+	for i, p := range s.packs {
 		var live []straggler
 		var liveBytes int64
 		for _, e := range p.extents {
@@ -122,11 +126,30 @@ func (s *store) stragglers(pinned []*Manifest, limit effort) (all []straggler) {
 				live, liveBytes = append(live, straggler{e, piece.Transient}), liveBytes+storedSize(e.size)
 			}
 		}
-		if p.suspect || p.size-liveBytes > max(int64(limit.waste*float64(liveBytes)), limit.least) {
+		if p.suspect || i >= joinFrom || p.size-liveBytes > max(int64(limit.waste*float64(liveBytes)), limit.least) {
 			all = append(all, live...)
 		}
 	}
 	return all
+}
+
+// firstToJoin returns the index of the oldest pack that holds no more than the later ones together, if they all fit in so many bytes.
+// Joining from there leaves a logarithmic number of small packs, and moves each piece as seldom.
+func (s *store) firstToJoin(needed map[*pack]map[window.PieceID]*window.Piece, bytes int64) int {
+	first, later := len(s.packs), int64(0)
+	for i, p := range slices.Backward(s.packs) {
+		var lasting int64
+		for _, piece := range needed[p] {
+			if !piece.Transient {
+				lasting += piece.Size
+			}
+		}
+		if lasting > 0 && lasting <= later && later+lasting <= bytes {
+			first = i
+		}
+		later += lasting
+	}
+	return first
 }
 
 // verify reads every piece, and marks those that are damaged.

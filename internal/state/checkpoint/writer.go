@@ -123,6 +123,7 @@ func (c *Manager) flushDue() bool {
 func (c *Manager) gather(round, hurry, sweep bool) *job {
 	j := &job{store: c.store, pieces: c.fetcher.staged, sweep: sweep, upkeep: (round || sweep) && !c.writer.slow,
 		effort: effortFor(c.unclaimed(), c.cfg.DiskReserve)}
+	j.effort.joins = c.cfg.LowOnInodes != nil && c.cfg.LowOnInodes()
 	if !round { // upkeep in haste stays clear of the room without which the logs would stop
 		j.effort.bytes = min(j.effort.bytes, c.unclaimed()-c.cfg.DiskReserve/12)
 	}
