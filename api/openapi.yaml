@@ -1472,7 +1472,7 @@ components:
                     description: The clients that it has refused as overloaded in the last five minutes, the most refused first.
                 disk_stalled_ms:
                     type: string
-                    description: How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
+                    description: How long a write to its disk has hung, now or just before. Zero unless that is over 10 s, or no sync has ended for 2 s.
                 slow_sync_ms:
                     type: string
                     description: The quickest of its latest disk syncs, if for 2 s or more each has taken half a second. Otherwise zero.
@@ -1616,7 +1616,7 @@ components:
                     description: Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
                 on_standby:
                     type: boolean
-                    description: It serves, and has not held the lease in the last 5 s, which is longer than a handover takes to show in the reports.
+                    description: It serves, and has not held the lease in the last 2 s, which is longer than a handover takes to show in the reports.
                 history_bytes:
                     type: string
                     description: 'If it serves: the size of its history of prices, and the time before which that has expired, or zero.'

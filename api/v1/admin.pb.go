@@ -614,7 +614,7 @@ type NodeStatus struct {
 	MaxVersion uint32 `protobuf:"varint,30,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// The clients that it has refused as overloaded in the last five minutes, the most refused first.
 	RefusedClients []*RefusedClient `protobuf:"bytes,18,rep,name=refused_clients,json=refusedClients,proto3" json:"refused_clients,omitempty"`
-	// How long a write to its disk has hung, now or just before. Zero unless that is over 10 s.
+	// How long a write to its disk has hung, now or just before. Zero unless that is over 10 s, or no sync has ended for 2 s.
 	DiskStalledMs int64 `protobuf:"varint,37,opt,name=disk_stalled_ms,json=diskStalledMs,proto3" json:"disk_stalled_ms,omitempty"`
 	// The quickest of its latest disk syncs, if for 2 s or more each has taken half a second. Otherwise zero.
 	SlowSyncMs int64 `protobuf:"varint,310,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slow_sync_ms,omitempty"`
@@ -1812,7 +1812,7 @@ type RangeCopy struct {
 	CheckpointLost bool `protobuf:"varint,11,opt,name=checkpoint_lost,json=checkpointLost,proto3" json:"checkpoint_lost,omitempty"`
 	// Unless zero, this copy had read entries that a log has lost. It refuses its counts until the regions are found equal after this time.
 	StrayedMs int64 `protobuf:"varint,12,opt,name=strayed_ms,json=strayedMs,proto3" json:"strayed_ms,omitempty"`
-	// It serves, and has not held the lease in the last 5 s, which is longer than a handover takes to show in the reports.
+	// It serves, and has not held the lease in the last 2 s, which is longer than a handover takes to show in the reports.
 	OnStandby bool `protobuf:"varint,20,opt,name=on_standby,json=onStandby,proto3" json:"on_standby,omitempty"`
 	// If it serves: the size of its history of prices, and the time before which that has expired, or zero.
 	HistoryBytes     uint64 `protobuf:"varint,50,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`

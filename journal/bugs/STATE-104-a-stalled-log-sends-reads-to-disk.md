@@ -14,3 +14,4 @@ A shorter trail alone would let one log with a fast clock carry the present ahea
 **Test.** `TestThePresentIsReadFromMemoryWhileTheLeasesLogStalls` in internal/state/replica. The script on real nodes holds.
 
 **What is left has a marked test.** `TestThePresentIsReadFromMemoryWhileEveryLogStalls`.
+The present could follow the node's uptime while no log moves. That was not built: prices are made from the present's windows, so a log that goes on from an earlier time would date them wrongly.
