@@ -11,6 +11,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/witness/witnesspb"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Parts and multiples of a period of support.
@@ -252,7 +253,9 @@ func (s *Support) Hear(now time.Duration) { s.heardAt, s.unanswered = now, 0 }
 
 // hears reports whether an answer to a request for an exemption could be expected. If not, the request would only hold off a takeover.
 // When both supporters fall silent at once, this ends before either is lacked.
-func (s *Support) hears(now time.Duration) bool { return now-s.heardAt <= 3*s.Period/asksPerPeriod }
+func (s *Support) hears(now time.Duration) bool {
+	return now-s.heardAt <= max(3*s.Period/asksPerPeriod, timing.IdleBeat+timing.Poll) // an entry must fall within it
+}
 
 // deaf reports whether a bound log has stopped hearing both supporters. They may still hear it, and can't
 // know that their answers are lost. So it asks for no support, as if it were stalled, until one is heard again.
