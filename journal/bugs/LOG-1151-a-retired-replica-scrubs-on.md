@@ -11,5 +11,3 @@
 **Cost.** None.
 
 **Test.** `TestAReplicaWithManyDigestsRetiresAtOnce` in internal/harness/sim. It allows 2 s, and without the fix took 68.
-
-**Not changed.** The seed's rebuild had taken 120 s of the 150 allowed, since digests are fetched at one block a round trip, and its blocks have four records.

@@ -170,7 +170,7 @@ func TestTheOperatorEmptiesANodeThatHasOneOfTheTwoHistories(t *testing.T) {
 
 // It used to finish its pass over the files of digests that it had deleted, two at each turn.
 func TestAReplicaWithManyDigestsRetiresAtOnce(t *testing.T) {
-	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery, s.tuning.DedupeBlock, s.vouching = 20*ms, 4, false }, func(r *run, east, _ *region) {
+	scenario(t, 1, manyDigests, func(r *run, east, _ *region) {
 		east.addNode()
 		r.pass(45 * time.Second)
 		leaving := east.find(east.plan.Shards[0].Nodes[1])
@@ -190,4 +190,21 @@ func TestAReplicaWithManyDigestsRetiresAtOnce(t *testing.T) {
 		r.await(holds(1))
 		r.expect(2*time.Second, holds(0))
 	})
+}
+
+// At one block a round trip, the region took no events for minutes.
+func TestARebuildOverALongLinkEndsThoughItsDigestsAreInManyBlocks(t *testing.T) {
+	scenario(t, 1, func(s *shape) { manyDigests(s); s.far = 80 * ms }, func(r *run, east, _ *region) {
+		r.pass(45 * time.Second)
+		r.clients.closing = true
+		r.pass(3 * time.Second)
+		rebuildNeedlessly(east, 0)
+		r.pass(5 * time.Second)
+		r.expect(time.Minute, r.unhealthy)
+	})
+}
+
+func manyDigests(s *shape) {
+	calmRegions(3, 1)(s)
+	s.sendEvery, s.tuning.DedupeBlock, s.vouching = 20*ms, 4, false
 }

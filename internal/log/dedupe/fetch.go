@@ -10,12 +10,14 @@ import (
 )
 
 // A snapshot or a rebuild brings blocks without their annexes, and a file may be damaged. The replica then asks each other one in
-// turn, and then the twin's, for a block at a time and the newest first. What all of them say that they lack is given up:
+// turn, and then the twin's, block by block and the newest first. What all of them say that they lack is given up:
 // those records are judged as if their sender had vouched for them.
 
 const (
 	twinBytesPerSecond = 2 << 20
 	maxAnswering       = 8
+	maxSearches        = maxAnswering / 2 // the other replicas ask too
+	smallSearches      = 64 << 10         // bytes
 )
 
 type fetcher struct {
@@ -23,45 +25,81 @@ type fetcher struct {
 	peers  []actor.Addr
 	helped map[actor.Addr]bool // when they were last asked; those of a region are asked before its others
 
-	wanted   *block
-	digests  []byte       // of that, so far
-	toAsk    []actor.Addr // the first is being asked, if asking
-	silent   bool         // one didn't answer
-	asking   bool
-	askAgain time.Duration
-	passed   map[*block]bool // those that a silent peer may have, until the others have had their turn
+	searches   []*search
+	pausedTill time.Duration   // to keep to twinBytesPerSecond
+	passed     map[*block]bool // those that a silent peer may have, until the others have had their turn
 
 	answering int
 }
 
-// fetch asks the next question, if it is time.
-func (k *Keeper) fetch() {
-	now := k.env.Uptime()
-	if now < k.askAgain || len(k.lacking) == 0 || len(k.peers) == 0 || k.table.heldBytes() > 8*blockDigestBytes {
-		return
-	}
-	if k.asking {
-		delete(k.helped, k.toAsk[0])
-		k.toAsk, k.silent, k.asking = k.toAsk[1:], true, false
-	}
-	if len(k.toAsk) == 0 || !slices.Contains(k.lacking, k.wanted) {
-		k.pick()
-	}
-	k.asking, k.askAgain = true, now+timing.Report
-	if k.toAsk[0].Region != k.env.Self().Region {
-		k.askAgain = now + timing.Stuck + timing.Crossing(k.wanted.annex.size)
-	}
-	k.env.Send(k.toAsk[0], &dedupepb.Query{Id: k.wanted.annex.name.short(), Block: k.wanted.data})
+// A search is for one block's digests.
+type search struct {
+	wanted   *block
+	digests  []byte       // so far
+	toAsk    []actor.Addr // the first is being asked, unless askAgain is zero
+	silent   bool         // one didn't answer
+	askAgain time.Duration
 }
 
-func (k *Keeper) pick() {
-	next := slices.DeleteFunc(slices.Clone(k.lacking), func(b *block) bool { return k.passed[b] })
-	if len(next) == 0 || k.passed == nil {
-		next, k.passed = k.lacking, map[*block]bool{}
+// fetch asks the questions whose time has come.
+func (k *Keeper) fetch() {
+	now := k.env.Uptime()
+	if now < k.pausedTill || len(k.peers) == 0 || k.table.heldBytes() > 8*blockDigestBytes {
+		return
 	}
-	k.wanted, k.toAsk = next[len(next)-1], slices.Clone(k.peers)
-	k.silent = k.peers[len(k.peers)-1].Region == k.env.Self().Region // the twin's are yet to be known
-	k.passed[k.wanted], k.digests = true, make([]byte, k.wanted.annex.size)
+	for _, s := range k.searches {
+		if s.askAgain != 0 && now >= s.askAgain {
+			delete(k.helped, s.toAsk[0])
+			s.toAsk, s.silent, s.askAgain = s.toAsk[1:], true, 0
+		}
+	}
+	k.searches = slices.DeleteFunc(k.searches, func(s *search) bool { return len(s.toAsk) == 0 || !slices.Contains(k.lacking, s.wanted) })
+	for k.maySearch() {
+		s := k.pick()
+		if s == nil {
+			break
+		}
+		k.searches = append(k.searches, s)
+	}
+	for _, s := range k.searches {
+		if s.askAgain != 0 {
+			continue
+		}
+		s.askAgain = now + timing.Report
+		if s.toAsk[0].Region != k.env.Self().Region {
+			s.askAgain = now + timing.Stuck + timing.Crossing(k.soughtBytes())
+		}
+		k.env.Send(s.toAsk[0], &dedupepb.Query{Id: s.wanted.annex.name.short(), Block: s.wanted.data})
+	}
+}
+
+// maySearch lets small blocks share a round trip while a rebuild waits for them.
+func (k *Keeper) maySearch() bool {
+	return len(k.searches) == 0 || k.Hurry && len(k.searches) < maxSearches && k.soughtBytes() < smallSearches
+}
+
+func (f *fetcher) soughtBytes() (size int) {
+	for _, s := range f.searches {
+		size += len(s.digests)
+	}
+	return size
+}
+
+// pick returns nil if no block is left to seek. Answers go by the annex's name, so two of one name take turns.
+func (k *Keeper) pick() *search {
+	unsought := slices.DeleteFunc(slices.Clone(k.lacking), func(b *block) bool {
+		return slices.ContainsFunc(k.searches, func(s *search) bool { return s.wanted.annex.name == b.annex.name })
+	})
+	if len(unsought) == 0 {
+		return nil
+	}
+	next := slices.DeleteFunc(slices.Clone(unsought), func(b *block) bool { return k.passed[b] })
+	if len(next) == 0 || k.passed == nil {
+		next, k.passed = unsought, map[*block]bool{}
+	}
+	s := &search{wanted: next[len(next)-1], toAsk: slices.Clone(k.peers)}
+	s.silent = k.peers[len(k.peers)-1].Region == k.env.Self().Region // the twin's are yet to be known
+	k.passed[s.wanted], s.digests = true, make([]byte, s.wanted.annex.size)
 	rank := func(peer actor.Addr) (rank int) {
 		if peer.Region != k.env.Self().Region {
 			rank = 2
@@ -71,51 +109,54 @@ func (k *Keeper) pick() {
 		}
 		return rank
 	}
-	slices.SortStableFunc(k.toAsk, func(a, b actor.Addr) int { return rank(a) - rank(b) })
+	slices.SortStableFunc(s.toAsk, func(a, b actor.Addr) int { return rank(a) - rank(b) })
+	return s
 }
 
 // Take hears an answer, which may come late over a narrow link.
 func (k *Keeper) Take(from actor.Addr, answer *dedupepb.Digests) {
-	if k.wanted == nil || answer.Id != k.wanted.annex.name.short() {
+	i := slices.IndexFunc(k.searches, func(s *search) bool { return answer.Id == s.wanted.annex.name.short() })
+	if i < 0 {
 		return
 	}
-	whole := k.merge(string(answer.Digests))
+	s := k.searches[i]
+	whole := s.merge(string(answer.Digests))
 	switch {
 	case whole:
-		k.toAsk = nil
-	case k.asking && from == k.toAsk[0]:
-		k.toAsk = k.toAsk[1:]
+		s.toAsk = nil
+	case s.askAgain != 0 && from == s.toAsk[0]:
+		s.toAsk = s.toAsk[1:]
 	default:
 		return
 	}
-	k.asking, k.askAgain = false, 0
+	s.askAgain = 0
 	if from.Region != k.env.Self().Region && !k.Hurry {
-		k.askAgain = k.env.Uptime() + time.Duration(len(answer.Digests))*(time.Second/twinBytesPerSecond)
+		k.pausedTill = k.env.Uptime() + time.Duration(len(answer.Digests))*(time.Second/twinBytesPerSecond)
 	}
 	k.helped[from] = len(answer.Digests) > 0
-	if (whole || len(k.toAsk) == 0 && !k.silent) && slices.Contains(k.lacking, k.wanted) {
+	if (whole || len(s.toAsk) == 0 && !s.silent) && slices.Contains(k.lacking, s.wanted) {
 		if !whole {
 			k.env.Logger().Warn("no replica of either region has the digests of some events; a reuse of their identities may pass for a duplicate")
 		}
-		k.wanted.annex.held.Store(new(string(k.digests)))
-		k.table.noteHeld(k.wanted)
-		k.lacking = slices.DeleteFunc(k.lacking, func(b *block) bool { return b == k.wanted })
-		delete(k.passed, k.wanted)
-		k.wanted, k.digests, k.toAsk = nil, nil, nil
+		s.wanted.annex.held.Store(new(string(s.digests)))
+		k.table.noteHeld(s.wanted)
+		k.lacking = slices.DeleteFunc(k.lacking, func(b *block) bool { return b == s.wanted })
+		delete(k.passed, s.wanted)
+		k.searches = slices.Delete(k.searches, i, i+1)
 	}
 	k.fetch()
 }
 
 // merge reports whether every record now has its digests.
-func (f *fetcher) merge(theirs string) (whole bool) {
-	if len(theirs) != len(f.digests) {
+func (s *search) merge(theirs string) (whole bool) {
+	if len(theirs) != len(s.digests) {
 		return false
 	}
-	ours := string(f.digests)
+	ours := string(s.digests)
 	whole = true
-	for _, r := range f.wanted.all {
+	for _, r := range s.wanted.all {
 		if r.apartBytes() > 0 && unknown(r.in(ours)) {
-			copy(f.digests[r.at:], r.in(theirs))
+			copy(s.digests[r.at:], r.in(theirs))
 			whole = whole && !unknown(r.in(theirs))
 		}
 	}
