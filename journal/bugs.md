@@ -203,7 +203,7 @@ Two that were untraced are stuck in an added log. In 1513015790 one replica repo
 | [JUDGE-15](bugs/JUDGE-15-the-total-is-not-set-again.md) | The simulated operator doesn't set the total of logs again | Fixed |
 | [JUDGE-16](bugs/JUDGE-16-recovery-is-timed-during-an-outage.md) | A recovery overran its limit, half of which nodes were kept down for | Fixed later, in the judge |
 | [JUDGE-17](bugs/JUDGE-17-the-fill-of-one-source-never-ends.md) | The benchmark's fill doesn't end with one large source | Fixed |
-| [JUDGE-18](bugs/JUDGE-18-two-histories-left-unsettled.md) | The simulated operator leaves two histories unsettled | Open: its seed failed, and nothing was changed |
+| [JUDGE-18](bugs/JUDGE-18-two-histories-left-unsettled.md) | The simulated operator leaves two histories unsettled | Fixed later |
 | [JUDGE-19](bugs/JUDGE-19-a-duplicate-acknowledged-in-a-gap.md) | A read lacks a duplicate that was acknowledged in its gap | Fixed later, in the judge |
 | [LOG-44](bugs/LOG-44-accepted-copies-count-twice-in-silence.md) | Accepted copies could count twice, and no read said so | Fixed |
 | [LOG-45](bugs/LOG-45-a-cursor-of-a-wrong-time-skips.md) | A cursor of a wrong time can skip publications | Fixed |

@@ -208,3 +208,42 @@ func manyDigests(s *shape) {
 	calmRegions(3, 1)(s)
 	s.sendEvery, s.tuning.DedupeBlock, s.vouching = 20*ms, 4, false
 }
+
+// Each of two overrides is refused, and one disk has been in both. The earlier leads on two disks, and its rebuild needs the third.
+func TestARefusedOverrideThatLostItsOtherVoterJoinsTheEarlierOne(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.sendEvery = 150 * ms }, func(r *run, east, _ *region) {
+		a, b, c := east.nodes[0], east.nodes[1], east.nodes[2]
+		east.spared = true
+		c.Kill()
+		old := b.copyDisk()
+		r.pass(2 * time.Second)
+		east.forfeit()
+		goOnWithout := func(gone ...*server) {
+			b.restore(old)
+			for _, n := range east.nodes {
+				if n.givenUp = slices.Contains(gone, n); n.givenUp {
+					n.Kill()
+				} else {
+					n.start()
+				}
+			}
+			r.await(east.leaderless)
+			r.pass(3 * time.Second)
+		}
+		goOnWithout(a)
+		earlier := b.copyDisk()
+		goOnWithout(a, c)
+		a.givenUp = false
+		a.start()
+		r.pass(5 * time.Second)
+		a.Kill()
+		c.givenUp = false
+		b.restore(earlier)
+		b.start()
+		c.start()
+		r.pass(5 * time.Second)
+		r.fail(east.leaderless())
+		a.start()
+		east.spared = false
+	})
+}

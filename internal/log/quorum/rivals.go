@@ -84,7 +84,7 @@ func (g *Group) meet(from string, theirs rival) {
 	case g.running(): // no other stranger's word ends a log that is running
 	case blank && theirs.heard < g.joiningUntil: // it would give way again under a new ID, and so never catch up
 	case theirs.Term < state.Lineage.Term:
-		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && blank && g.inForce(theirs) {
+		if theirs.standing >= quorumpb.Standing_STANDING_PAIRED && (blank && g.inForce(theirs) || g.emptyFounder()) {
 			g.giveWay(wal.State{Lineage: theirs.Lineage})
 		}
 	case !g.astrayOf(theirs.Lineage):
@@ -113,6 +113,12 @@ func (g *Group) neverOpened() bool {
 		}
 	}
 	return true
+}
+
+// emptyFounder reports whether this replica of an added log has had no entry of its lineage, and sees no leader to send one.
+// That log may be gone with the mount points on which it was founded, and the twin may have paired with an earlier one.
+func (g *Group) emptyFounder() bool {
+	return g.log.Last() == wal.ID{} && !g.belowFloor() && g.unelected() && g.neverOpened()
 }
 
 func (g *Group) running() bool { return g.Leader() != "" && !g.leaderless() }
@@ -176,7 +182,14 @@ func (g *Group) displacedBy(theirs rival) bool {
 	case g.running():
 		return ours == theirs.verdict && theirs.Term > g.Lineage()
 	}
-	return theirs.said.GetReceiverVotes() // so this node has been on another disk since, and its own log can't be running
+	// Its own log can't be running if this node has been on another disk since, or too many of its fellows have.
+	return theirs.said.GetReceiverVotes() || g.unelected() && g.desertedFor(theirs)
+}
+
+// desertedFor reports whether so many of this log's voters are now in a rival's lineage that the rest are no majority.
+func (g *Group) desertedFor(theirs rival) bool {
+	stays := func(m member) bool { return g.rivals[m.node].Term != theirs.Term }
+	return len(g.logRoster) > 0 && !mostNodes([]roster{g.logRoster}, stays)
 }
 
 // dispensable reports whether the twin or the rival has all that this log may have acknowledged, but for what the rival's
