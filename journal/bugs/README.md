@@ -35,4 +35,4 @@ When you fix a bug:
 
 ## Those with no test
 
-[REC-21](REC-21-an-added-log-is-founded-twice.md) and one seed of [REC-22](REC-22-nine-more-seeds-fail.md) are not known to be fixed, and no script has repeated them.
+[REC-21](REC-21-an-added-log-is-founded-twice.md) is not known to be fixed, and no script has repeated it. [LOG-1153](LOG-1153-empty-founders-keep-a-lineage-that-is-gone.md) is of its kind.
