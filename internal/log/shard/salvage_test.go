@@ -167,3 +167,10 @@ func loseFrom(region event.Region) func(from, to actor.Addr, _ proto.Message) bo
 }
 
 func (l *leader) drained() bool { return l.recovery.Drained(l.backlog()) }
+
+func (w *twins) takeBack(order *shardpb.TakeBack, nodes ...*testNode) {
+	for _, n := range nodes {
+		w.Tell(n.addr, &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: order}})
+	}
+	w.Run(5 * time.Second)
+}

@@ -42,13 +42,6 @@ func setAsideTooLate(t *testing.T) *twins {
 	return w
 }
 
-func (w *twins) takeBack(order *shardpb.TakeBack, nodes ...*testNode) {
-	for _, n := range nodes {
-		w.Tell(n.addr, &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: order}})
-	}
-	w.Run(5 * time.Second)
-}
-
 func TestEventsPastTheAgeLimitAreTakenBackOnce(t *testing.T) {
 	t.Parallel()
 	w := setAsideTooLate(t)
