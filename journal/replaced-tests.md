@@ -68,7 +68,7 @@ Two excuses were wider than the documented assumption: a read needed no gap afte
 |---|---|
 | `NoWatermarkOfTheTwinMovesOverWhatItHasPassedOver` | The watermark stands still, and doesn't go back. Every variant asks for a gap if the watermark had passed the events. |
 | `PricesResumedAfterAnOverrideWithASlowClockStayInTheHistory` | A cursor gets those prices only by scanning the gap again. The Kafka sink doesn't, but [reports the gap](undeclared-losses.md). The survivors' disks are from after the last admission, since older ones give a lower epoch. |
-| `PricesOutlastAnyNumberOfRestartsInOneCut` | 40 restarts for 130, and no override after them. The script above has 8 and an override. No list grows with restarts in a cut now. |
+| `PricesOutlastAnyNumberOfRestartsInOneCut` | No override after its 130 restarts. The script above has 8 and an override. No list grows with restarts in a cut now. |
 | `ADiskThatReturnsAfterARebuildRejoinsAndStrandsNoRange` | Events that the override gave up are in a gap, and used to count. |
 | `TheTwinAdmitsOnlyOneOfTwoLogs` | The survivor may join the abandoned log. It has acknowledged nothing. |
 | `AbandonedNodesThatWentOnKeepTheirLogBesideAFurtherOverride` | An override from an empty disk is not taken through its rebuild to one log. |

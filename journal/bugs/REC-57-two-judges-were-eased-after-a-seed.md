@@ -9,4 +9,4 @@ A review of the tests' history found it. This is a later reading of the journal'
 
 - `region.spoil` spares only the node that began a new life on a disk from between the backup and the restore, and only while some range is served by no other node. No check of answers reads that state. The storm no longer loses such a disk, so no random seed shows what is answered then.
 - `checkInForce` in recall.go needs the same region, a higher version, and a date after both the publication's and its last `as_of_ms`. That changes two verdicts: a first read now passes, as it did for a successor of the same epoch, and a last read now fails. Both checks at `as_of_ms` still want the very publication.
-  The branch doesn't check that the epoch rose while the step waited, as its comment says, so it would pass a lower epoch of any cause.
+  The branch didn't check that the epoch rose while the step waited, as its comment says. It now wants the step to have been proposed before the last read.

@@ -275,7 +275,7 @@ func (g *region) insist(order *shardpb.Order, then func()) {
 			return
 		}
 		g.order(order, func(err error) {
-			ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid && r.excuses.Grant("order_refused", g.mayHaveLost()) ||
+			ended = ended || err == nil || refusal.ReasonOf(err) == refusal.Invalid && r.excuses.Grant("order_refused", g.mayDiffer()) ||
 				strings.Contains(err.Error(), shard.TimeAhead) && r.excuses.Grant("order_refused", g.tooFarAhead())
 		})
 		r.After(orderTimeout, try)

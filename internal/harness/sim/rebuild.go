@@ -109,7 +109,7 @@ func (g *region) attendRebuild() {
 		if !g.established {
 			g.twin().order(rebuildTwinOrder, g.wipeIfTold)
 		}
-	case r.excuses.Grant("rebuild", g.mayDiffer() || g.startedOver):
+	case r.excuses.Grant("rebuild", g.mayDiffer() || g.startedOver && !g.established):
 		g.startOver()
 	}
 }

@@ -144,7 +144,7 @@ func TestARebuildThatLeftALogOpenBeginsAgain(t *testing.T) {
 			}
 		})
 		until("rebuilding", func() { west.order(rebuildTwinOrder, func(error) {}) })
-		east.spared = false
+		east.established, east.spared = false, false // it was still healthy, and so established, as the first orders went out
 		r.await(func() error {
 			if r.Reached["rebuild that could not end"] == 0 {
 				return errors.New("status has not said that the rebuild can't end")

@@ -280,7 +280,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 			order = same
 		} else if got.Epoch > s.Epoch || got.Epoch == s.Epoch && got.Version > s.Version {
 			order = later
-		} else if got.Region == s.by.id && got.Version > s.Version && got.Published > max(s.Published, s.asOf[1]) {
+		} else if got.Region == s.by.id && got.Version > s.Version && got.Published > max(s.Published, s.asOf[1]) && r.madeAt(&got.Quote) <= s.last {
 			// The epoch rose while a committed step waited for its date. Reads bear the new epoch, and the history the one that the step was made under.
 			order = later
 		}

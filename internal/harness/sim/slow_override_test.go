@@ -126,7 +126,7 @@ func TestPricesOutlastAnyNumberOfRestartsInOneCut(t *testing.T) {
 	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
 		w := r.watchTwinsHistory()
 		heal := cutRegions(w.home, 0)
-		for range 40 {
+		for range 130 {
 			w.restartAndPrice(4)
 		}
 		heal()

@@ -50,15 +50,15 @@ func (g *region) setSomeCap() {
 	set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: id, Max: k.Max.Float(), Areas: areas, Product: product}}
 	lift := &registerpb.Request_LiftCap{LiftCap: &apiv1.LiftCapRequest{Id: id}}
 	g.askWithCopies(&registerpb.Request{Call: set}, func(reply *registerpb.Reply) {
-		if k.Set != 0 {
+		if k.Set.Commit != 0 {
 			return
 		}
-		k.Set = event.Millis(reply.Cap.GetCommitMs())
+		k.Set = g.acknowledged(reply.Cap.GetCommitMs())
 		r.After(r.Between(0, 8*time.Second), func() {
 			k.LiftSent = true
 			g.askWithCopies(&registerpb.Request{Call: lift}, func(reply *registerpb.Reply) {
-				if k.Lifted == 0 {
-					k.Lifted = event.Millis(reply.Cap.GetLiftedMs())
+				if k.Lifted.Commit == 0 {
+					k.Lifted = g.acknowledged(reply.Cap.GetLiftedMs())
 				}
 			})
 		})
@@ -79,7 +79,7 @@ func (g *region) putSomePolicy() {
 	}
 	r.steering.AddPolicy(p)
 	g.askWithCopies(&registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}, func(reply *registerpb.Reply) {
-		r.fail(r.steering.Stored(p, reply.Policy.GetVersion()))
+		r.fail(r.steering.Stored(p, reply.Policy.GetVersion(), g.acknowledged(reply.Policy.GetCommitMs())))
 	})
 }
 
@@ -103,7 +103,16 @@ func (g *region) askWithCopies(request *registerpb.Request, acknowledged func(*r
 	}
 }
 
-// mayHaveLostOrders reports whether either region has lost or given up entries, at any time.
-func (r *run) mayHaveLostOrders() bool {
-	return slices.ContainsFunc(r.regions[:], func(g *region) bool { return g.mayHaveLost() || g.incarnation > 0 || g.putBack })
+// acknowledged notes an order that the region has just said it stored. Only a later loss can take it, and only before it has crossed.
+func (g *region) acknowledged(commitMS int64) audit.Ack {
+	commit, earlier := event.Millis(commitMS), len(g.lost)
+	return audit.Ack{
+		Commit: commit,
+		MayBeLost: func() bool {
+			return slices.ContainsFunc(g.lost[earlier:], func(l loss) bool { return commit > l.kept })
+		},
+		MayBeForgotten: func() bool {
+			return slices.ContainsFunc(g.lost[earlier:], func(l loss) bool { return commit > l.kept || g.unmended })
+		},
+	}
 }

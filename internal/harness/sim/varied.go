@@ -28,7 +28,7 @@ func (r *run) varyUse() {
 		cells[i] = cell.Parent(cluster.Resolution).WithDigit(cluster.Resolution, 2+i%2)
 	}
 	r.clients.cells = append(cells, cells[0].For(1), world.Pick(r.World, cells...).For(2))
-	r.steering = &audit.Steering{Lost: r.mayHaveLostOrders, Excuses: r.excuses,
+	r.steering = &audit.Steering{Excuses: r.excuses,
 		Default: audit.Rule{Max: cluster.Price.Max, Step: cluster.Price.Step, Cushion: uint32(cluster.Price.Cushion)}}
 	r.prices.Steering = r.steering
 	r.every(world.Pick(r.World, time.Second, 4*time.Second), r.steerSomething)

@@ -20,13 +20,22 @@ func (s Scope) covers(cell event.Cell) bool {
 	return (s.Area == 0 || cell.Parent(s.Area.Resolution()) == s.Area) && (s.Products == nil || slices.Contains(s.Products, cell.Product()))
 }
 
+// Ack is a region's word that it has stored an order. The zero Ack is none.
+type Ack struct {
+	Commit event.Millis
+	// MayBeLost reports whether the region has since given up entries that its twin lacked, and perhaps this one.
+	MayBeLost func() bool
+	// MayBeForgotten also holds if the twin has it, until the regions have been found equal.
+	MayBeForgotten func() bool
+}
+
 // Cap is one that has been sent.
 type Cap struct {
 	ID  uint64
 	Max rule.Tenths
 	Scope
 	LiftSent    bool
-	Set, Lifted event.Millis // the commit times, once they are acknowledged
+	Set, Lifted Ack
 }
 
 // Rule has the terms that the judge goes by.
@@ -41,13 +50,12 @@ type Rule struct {
 type Policy struct {
 	Rules   []Rule
 	version uint64 // once it is acknowledged
+	stored  Ack
 }
 
 // Steering holds each price to the caps and the rule of its own cell.
 type Steering struct {
 	Default Rule
-	// Lost reports whether a region has lost entries, and so perhaps a cap, a lifting or a policy.
-	Lost    func() bool
 	Excuses excuses.Tally
 
 	caps     []*Cap
@@ -61,16 +69,19 @@ func (s *Steering) AddCap(k *Cap) { s.caps = append(s.caps, k) }
 func (s *Steering) AddPolicy(p *Policy) { s.policies = append(s.policies, p) }
 
 // Stored wants every copy of a request to be answered with one version.
-func (s *Steering) Stored(p *Policy, version uint64) error {
-	first := p.version
-	if p.version = version; first != 0 && first != version {
-		return s.unlessLost(fmt.Errorf("obeyed twice: one policy was stored as %d and as %d", first, version))
+func (s *Steering) Stored(p *Policy, version uint64, ack Ack) error {
+	first, firstAck := p.version, p.stored
+	if first == version {
+		return nil
+	}
+	if p.version, p.stored = version, ack; first != 0 {
+		return s.unlessLost(firstAck.MayBeForgotten, fmt.Errorf("obeyed twice: one policy was stored as %d and as %d", first, version))
 	}
 	return nil
 }
 
-func (s *Steering) unlessLost(err error) error {
-	if s.Excuses.Grant("lost_order", s.Lost()) {
+func (s *Steering) unlessLost(lost func() bool, err error) error {
+	if s.Excuses.Grant("lost_order", lost != nil && lost()) {
 		return nil
 	}
 	return err
@@ -80,35 +91,42 @@ func (s *Steering) unlessLost(err error) error {
 func (s *Steering) Saw(got *board.Publication) error {
 	isNew := got.AsOf == 0 && got.Published > got.Watermark // a price that is read or restated bears a later watermark than it was made by
 	for _, k := range s.caps {
+		var err error
 		switch covers := k.covers(got.Cell); {
 		case got.Cap == k.ID && !covers:
 			return fmt.Errorf("wrong terms: %+v is held by %+v", got.Quote, *k)
-		case got.Cap == k.ID && k.Lifted != 0 && got.Watermark >= k.Lifted && isNew:
-			return s.unlessLost(fmt.Errorf("obeyed twice: %+v is held by %+v, which was lifted", got.Quote, *k))
-		case covers && k.Set != 0 && got.Watermark >= k.Set && !k.LiftSent && got.Value > k.Max:
-			return s.unlessLost(fmt.Errorf("cap broken: %+v is above %+v", got.Quote, *k))
+		case got.Cap == k.ID && k.Lifted.Commit != 0 && got.Watermark >= k.Lifted.Commit && isNew:
+			err = s.unlessLost(k.Lifted.MayBeLost, fmt.Errorf("obeyed twice: %+v is held by %+v, which was lifted", got.Quote, *k))
+		case covers && k.Set.Commit != 0 && got.Watermark >= k.Set.Commit && !k.LiftSent && got.Value > k.Max:
+			err = s.unlessLost(k.Set.MayBeLost, fmt.Errorf("cap broken: %+v is above %+v", got.Quote, *k))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	t, known := s.ruleOf(got)
-	if !known || got.Published == 0 {
+	p := s.policy(got.Policy)
+	if p == nil || got.Published == 0 {
 		return nil
 	}
+	t := p.ruleOf(got.Cell, s.Default)
 	target := rule.Tenths(min(max(10*(got.Demand+uint64(t.Cushion))/(got.Supply+uint64(t.Cushion)), 10), uint64(t.Max)))
 	dropped := got.Value < got.Previous && (got.Cap != 0 || got.Value == t.Max)
 	toward := t.Smoothing != 0 || min(got.Previous, target) <= got.Value && got.Value <= max(got.Previous, target)
 	if got.Value > t.Max || !dropped && (!toward || distance(got.Value, got.Previous) > t.Step) {
-		return s.unlessLost(fmt.Errorf("wrong terms: %+v doesn't follow from %+v", got.Quote, t))
+		return s.unlessLost(p.stored.MayBeLost, fmt.Errorf("wrong terms: %+v doesn't follow from %+v", got.Quote, t))
 	}
 	return nil
 }
 
-// ruleOf returns the cell's rule in the policy that a price names.
-func (s *Steering) ruleOf(got *board.Publication) (_ Rule, known bool) {
-	i := slices.IndexFunc(s.policies, func(p *Policy) bool { return p.version == got.Policy })
-	if got.Policy == 0 || i < 0 {
-		return s.Default, got.Policy == 0
+// policy returns the one of a version, or nil if none has been acknowledged under it. Version 0 has no rules.
+func (s *Steering) policy(version uint64) *Policy {
+	if version == 0 {
+		return new(Policy)
 	}
-	return s.policies[i].ruleOf(got.Cell, s.Default), true
+	if i := slices.IndexFunc(s.policies, func(p *Policy) bool { return p.version == version }); i >= 0 {
+		return s.policies[i]
+	}
+	return nil
 }
 
 func (p *Policy) ruleOf(cell event.Cell, otherwise Rule) Rule {
