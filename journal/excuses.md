@@ -48,6 +48,8 @@ No excuse stands for a known issue. None lets an event count twice, an epoch hav
 
 ## Narrowed since
 
+[REC-52](bugs/REC-52-one-dead-node-excused-any-pause.md) to [REC-56](bugs/REC-56-the-simulated-operator-cures-too-much.md) have the later ones.
+
 The simulator's, which change no fault that a seed draws. The counts are the share of seeds that used each, of 300 before and 500 after, from 9100000.
 
 | excuse | it used to | it now | before | after |

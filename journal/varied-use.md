@@ -15,7 +15,10 @@ Quotes out of order were planted for these seeds, which had not caught them afte
 
 **Planted.** Ten bugs: a call for another cluster, a late order, a late policy, another product's rule, quotes out of order, an unconfirmed stream, an unreadable step, no scrub, an uncommitted listing, and no digests. The two that seeds catch fall to the first and second.
 
-**Not drawn yet.** Late copies of other orders, and a second cluster at a dead node's address, have only scripted tests. `chaos` has no other resolutions, and no scan by cursor. The simulator has no streams or mirrors.
+**A second cluster.** `chaos` names its cluster in every call, and draws `other_cluster`, which gives a dead node's addresses to a node of a second one. That takes six more processes, so a short run has it only if it is named.
+The simulator has neither addresses nor the mesh that tells clusters apart. A second cluster of one node in each region was tried first, and is never founded.
+
+**Not drawn yet.** Late copies of other orders have only scripted tests. `chaos` has no other resolutions, and no scan by cursor. The simulator has no streams or mirrors.
 
 ## The runs
 

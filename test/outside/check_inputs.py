@@ -1,7 +1,10 @@
 """Prices against the events that they were made from."""
 
+import math
+
 from check_prices import first_sights, identity, stamp
-from check_timing import CUT
+from check_steering import Steering
+from check_timing import CUT, PAUSE_MS
 from evidence import *
 from targets import *
 from world import *
@@ -17,6 +20,19 @@ def read_marks(record, name, region, by):
     return {side: max((int(marks[side]) for marks in given), default=0) for side in REGIONS}
 
 
+def before_faults(record: Evidence, start: float, stop: float) -> float:
+    """The latest time, up to `start`, by which all that happened was heard before the faults of this span began."""
+    while (first := min((fault["start_ms"] for fault in record.during(start, stop)), default=math.inf) - 2 * NEIGHBOURS_LAG_MS) < start:
+        start = first
+    return start
+
+
+def heard_neighbours(record: Evidence, name: str, steering: Steering, when: int) -> bool:
+    """Whether the cell had been smoothed, with nothing wrong, for long enough that its owner knew their targets."""
+    since = when - PAUSE_MS
+    return not record.kinds(since, when + 1000) and all(rule.smoothing for rule in steering.rules_possible(name, since, when + 1000))
+
+
 def mean_span(record, tally, name, cells, steering, owner, when, watermark, start, stop):
     """The least and the most that the mean of the neighbours' own targets may have been."""
     marks, start = dict.fromkeys(REGIONS, watermark - NEIGHBOURS_LAG_MS), start - NEIGHBOURS_LAG_MS
@@ -26,11 +42,15 @@ def mean_span(record, tally, name, cells, steering, owner, when, watermark, star
         lower(marks, twin(owner), record.crossed(twin(owner), when - NEIGHBOURS_LAG_MS))
         # In a cut it stands still, but the region goes on by its own events and policies.
         obeyed = steering.obeyed(owner, when - KNOWN_LAG_MS)
+    if hindered := record.kinds(start, stop) - UNHINDERED:
+        # A neighbour's last target stands while its range has no holder.
+        start, obeyed = int(before_faults(record, start, stop)), 0
+        marks = {side: min(mark, start) for side, mark in marks.items()}
     spans = []
     for other in neighbours(name):
         cell = cells(other)
-        if not tally.excuse("neighbours_in_fault", record.kinds(start, stop) - UNHINDERED):
-            had = read_marks(record, other, owner, when - KNOWN_LAG_MS) if cut else marks
+        if not tally.excuse("neighbours_in_fault", "region_loss" in record.kinds(start, stop)):
+            had = read_marks(record, other, owner, when - KNOWN_LAG_MS) if cut and not hindered else marks
             must = cell.must(*(max(marks[side], had[side]) for side in REGIONS))
             possible = [own_span(rule, cell, must, cell.may(stop), start, stop) or (10, 50) for rule in steering.rules_possible(other, min(marks.values()), stop, obeyed)]
         else:
@@ -64,7 +84,8 @@ def check_publications(record, tally, name, cells, steering):
         if (rule.target or rule.smoothing) and -1 not in values.values() and (own := own_target(rule, p.demand, p.supply, values)):
             expected["own_target"] = own / 10
         dropped = not p.cap and p.previous > p.value == rule.max  # that doesn't wait for the neighbours, whose targets have no part in it
-        if rule.smoothing and not tally.excuse("drop_lacks_neighbours", dropped and "neighbours_target" not in inputs):
+        unheard = "neighbours_target" not in inputs
+        if rule.smoothing and not tally.excuse("drop_lacks_neighbours", dropped and unheard and not heard_neighbours(record, name, steering, p.published)):
             got = expected["neighbours_target"] = inputs.get("neighbours_target", -1)
             least, most = mean_span(record, tally, name, cells, steering, p.owner, p.published, mark, start, stop)
             tally.check("neighbours", least - 1e-6 <= 10 * got <= most + 1e-6, p.t1, name, "the mean is from", least, "to", most, p)

@@ -93,6 +93,8 @@ type run struct {
 	report   Report
 	products bool
 	pingLife time.Duration
+	// clusterName is empty if the cluster is not the run's own.
+	clusterName string
 	// broken are the violations that the harness found itself.
 	broken []check.Violation
 }
@@ -175,8 +177,9 @@ func (r *run) attack(ctx context.Context) error {
 	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	dir := filepath.Join(r.Dir, "cluster")
 	cluster, err := local.Up(starting, local.Config{
-		Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Faults: true, Domains: failureDomains, Witness: r.Witness,
+		Dir: dir, Binary: r.Binary, Faults: true, Domains: failureDomains, Witness: r.Witness,
 		NodeFlags: flags,
 	})
 	if err != nil {
@@ -185,6 +188,7 @@ func (r *run) attack(ctx context.Context) error {
 	defer cluster.Down()
 	defer r.watchMachine()()
 	n := newNemesis(r, cluster)
+	r.clusterName = local.Remote(dir).Name()
 	r.prepare(localClockSlack, n.targets)
 	defer n.watchAlarms()()
 	r.underLoad(ctx, n.rounds)
@@ -195,7 +199,7 @@ func (r *run) attack(ctx context.Context) error {
 func (r *run) prepare(clockSlack time.Duration, nodes func() []load.Node) {
 	r.recorder.Add(record.Entry{Setup: &record.Setup{Seed: r.Seed, MaxAge: r.MaxAge, PingLife: r.pingLife, ClockSlack: clockSlack}})
 	r.load = load.New(load.Config{Seed: r.Seed, EventsPerSecond: r.EventsPerSecond, MaxAge: r.MaxAge, Nodes: nodes, Recorder: r.recorder,
-		Steer: len(r.Remote[0]) == 0, Products: r.products, FreeDrivers: r.pingLife > 0})
+		Cluster: r.clusterName, Steer: len(r.Remote[0]) == 0, Products: r.products, FreeDrivers: r.pingLife > 0})
 }
 
 // underLoad runs meanwhile beside the load, settles every send and takes the

@@ -23,21 +23,29 @@ const failureDomains = 3
 
 // costing makes a change to some nodes, and holds every other node to full service from check.MaxPause after it began.
 func (n *nemesis) costing(nodes []local.Node, change func() error) error {
-	n.declare(func(c *record.Conditions) { c.Impaired = nil })
-	owedAt := time.Now().Add(check.MaxPause)
+	n.impair(nodes)
 	err := change()
-	time.Sleep(time.Until(owedAt))
+	time.Sleep(n.now.SparedFrom.Sub(record.Now()))
+	return err
+}
+
+// impair declares that some nodes change now, and so starts the others' 5 s.
+func (n *nemesis) impair(nodes []local.Node) {
 	var names []string
 	for _, node := range nodes {
 		names = append(names, node.Name)
 	}
-	n.declare(func(c *record.Conditions) { c.Impaired = names })
-	return err
+	n.declare(func(c *record.Conditions) { c.Impaired, c.SparedFrom = names, record.Now().Add(check.MaxPause) })
 }
 
 // spareTheOthers is costing for the round's victim, which has just been struck, and for the undo.
+// A short run doesn't wait for the 5 s to pass, and is judged for as long as the fault and the recovery outlast them.
 func (n *nemesis) spareTheOthers(undo func() error) func() error {
 	victim := slices.DeleteFunc(n.cluster.Nodes(), func(node local.Node) bool { return !n.busy[node.Name] })
+	if n.Duration < longRun {
+		n.impair(victim)
+		return func() error { n.impair(victim); return undo() }
+	}
 	_ = n.costing(victim, nothing)
 	return func() error { return n.costing(victim, undo) }
 }

@@ -72,6 +72,7 @@ var kinds = map[string]kind{
 	"flipped_bits":      {start: (*nemesis).flippedBits, stage: 6, claims: goodCopies},
 	"unseen_damage":     {start: (*nemesis).unseenDamage, stage: 6, claims: goodCopies, solo: true},
 	"other_settings":    {start: (*nemesis).otherSettings, stage: 7, claims: goodCopies, solo: true},
+	"other_cluster":     {start: (*nemesis).otherCluster, stage: 7, claims: goodCopies},
 	"freeze":            {start: (*nemesis).freeze, stage: 7, oneNode: true},
 	"kill":              {start: (*nemesis).kill, stage: 7, oneNode: true},
 	"long_outage":       {start: (*nemesis).longOutage, stage: 7, oneNode: true},
@@ -105,7 +106,7 @@ var kinds = map[string]kind{
 const longRun = 10 * time.Minute
 
 // lengthy faults are left out of a short run, unless it names them.
-var lengthy = []string{"long_outage", "narrow_cut", "thin_link", "hung_disk", "stampede", "wrong_clock_cut"}
+var lengthy = []string{"long_outage", "narrow_cut", "thin_link", "hung_disk", "other_cluster", "stampede", "wrong_clock_cut"}
 
 // A nemesis breaks a cluster in rounds. A round starts up to three faults, lets
 // them act, ends them in any order, waits until the cluster says that it is
@@ -223,7 +224,7 @@ func (n *nemesis) round(names []string) {
 	var undos []func() error
 	for _, name := range names {
 		undo, err := kinds[name].start(n)
-		if kinds[name].oneNode && len(names) == 1 && n.Duration >= longRun {
+		if kinds[name].oneNode && len(names) == 1 {
 			undo = n.spareTheOthers(undo)
 		}
 		if undos = append(undos, undo); err != nil {

@@ -282,6 +282,7 @@ func (c *Checker) checkForm(call *record.Call) {
 	case call.Malformed != "":
 		c.blame(call, Form, "status %d: %s", call.Status, call.Malformed)
 	case call.Status == 0 || call.Status == 200:
+	case call.Status == 421 && call.Reason == "misdirected" && c.timeline.usurped(call):
 	case reasons[call.Reason] != call.Status || call.Message == "":
 		c.blame(call, Form, "status %d with reason %q and message %q", call.Status, call.Reason, call.Message)
 	case call.Reason == "not_owner" && call.Price == nil:

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
@@ -87,6 +88,8 @@ var doctorings = []struct {
 		s.unanswered.Node = "east-7"
 		setWatermark(s.read, 1000, true)
 	}},
+	{"a dead node makes another partial for 5 s", kept, func(s *story) { s.partialBesideADeadNode(s.read.Start + 1) }},
+	{"a dead node makes another partial for longer", Spread, func(s *story) { s.partialBesideADeadNode(s.read.Start) }},
 	{"a lost domain keeps another node from answering", Spread, func(s *story) {
 		s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7", "east-8"}})
 	}},
@@ -233,6 +236,23 @@ func TestEachCheckCanFail(t *testing.T) {
 func (s *story) expect(t *testing.T, breaks Rule) {
 	if verdict := s.judge(); breaks == kept && verdict.Violations > 0 || breaks != kept && verdict.ByRule[breaks] == 0 {
 		t.Errorf("want %q, got %+v", breaks, verdict.Examples)
+	}
+}
+
+func (s *story) partialBesideADeadNode(sparedFrom record.Time) {
+	s.under(record.Conditions{Mode: record.Faulty, Impaired: []string{"east-7"}, SparedFrom: sparedFrom})
+	s.unanswered.Node = "east-7"
+	setWatermark(s.read, 1000, true)
+}
+
+func TestADoubtOfTheClockEnds(t *testing.T) {
+	s, c := newStory(), New(func(Violation) {})
+	s.doubtInAStampede(90_000)
+	for ago, excused := range map[time.Duration]bool{9 * time.Minute: true, 11 * time.Minute: false} {
+		c.timeline = timeline{{ClockOff: true}, {At: s.unanswered.Start.Add(-ago)}}
+		if c.refusalPutOff(s.unanswered) != excused {
+			t.Errorf("%v after the clock was put right: want excused to be %t", ago, excused)
+		}
 	}
 }
 

@@ -56,19 +56,20 @@ func (c *Checker) checkPast(call *record.Call) {
 	}
 	var last record.Multiplier
 	for _, m := range histories[0].History.Publications {
-		if last.PublishedMS < m.PublishedMS && m.PublishedMS <= past.AtMS {
+		if inForceFrom(last) < inForceFrom(m) && inForceFrom(m) <= past.AtMS {
 			last = m
 		}
 	}
-	from, at := record.FromMS(last.PublishedMS).Add(-furthestAhead), record.FromMS(past.AtMS).Add(furthestAhead)
-	if last.PublishedMS == 0 || c.excuses.Grant("overruled", !c.timeline.throughout(from, at.Add(lossSpan), nothingLost)) ||
-		c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(from, at.Add(time.Minute))) {
+	from, at := record.FromMS(last.PublishedMS).Add(-furthestAhead), record.FromMS(past.AtMS)
+	if last.PublishedMS == 0 || c.excuses.Grant("clocks_dates", c.timeline.mostClocksOff(from, at.Add(furthestAhead+time.Minute))) {
 		return
 	}
-	if c.verdict.PastChecked++; past.Answer.Cell != past.Cell || valueOf(past.Answer) != valueOf(last) {
+	if c.verdict.PastChecked++; past.Answer.Cell != past.Cell || valueOf(past.Answer) != valueOf(last) && !c.mayOverrule(past.Answer, last, at) {
 		c.blame(call, HistoryAt, "it gives %+v for %d, and the history has %+v", past.Answer, past.AtMS, last)
 	}
 }
+
+func inForceFrom(m record.Multiplier) int64 { return max(m.PublishedMS, m.ReaffirmedMS) }
 
 func nothingLost(c record.Conditions) bool {
 	return c.Lost == "" && c.Overridden == "" && c.Wiped == ""

@@ -62,6 +62,26 @@ func TestAPastMultiplierMustBeTheOneInForce(t *testing.T) {
 	}
 }
 
+func TestOnlyAnotherTermOverrulesAPastMultiplier(t *testing.T) {
+	for _, c := range []struct {
+		terms   uint64
+		afterMS int64
+		breaks  Rule
+	}{{1, 0, kept}, {0, 0, HistoryAt}, {1, 11_000, HistoryAt}} {
+		s := newStory()
+		listed := []record.Multiplier{*priceOf(s.price1), *priceOf(s.price2), *priceOf(s.handedOver), *priceOf(s.settled)}
+		s.under(record.Conditions{Mode: record.Faulty, Lost: "west"})
+		s.conditions = append(s.conditions, record.Conditions{At: record.FromMS(listed[3].PublishedMS), Mode: record.Faulty})
+		for region := range record.Regions {
+			s.call(region, 21_000, 21_010, record.Call{History: &record.History{Cell: park, FromMS: t0, ToMS: t0 + 20_000, Publications: listed}})
+		}
+		answer := listed[0]
+		answer.Epoch = listed[3].Epoch + c.terms<<32
+		s.call(east, 21_020, 21_030, record.Call{Past: &record.Past{Cell: park, AtMS: listed[3].PublishedMS + c.afterMS, Answer: answer}})
+		s.expect(t, c.breaks)
+	}
+}
+
 func TestAReadMustHaveBeenInForce(t *testing.T) {
 	wrongClocks := record.Conditions{Mode: record.Faulty, ClockOff: true}
 	for name, c := range map[string]struct {

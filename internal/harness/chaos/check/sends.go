@@ -81,6 +81,9 @@ func (c *Checker) mistimed(call *record.Call, at record.Time) bool {
 	return call.Start.Sub(at) > c.setup.MaxAge+slack || at.Sub(call.End) > maxAhead+slack
 }
 
+// longestDoubt is how long a node may doubt its clock after that was put right.
+const longestDoubt = 10*time.Minute + MaxPause
+
 // refusalPutOff reports whether a send that no node may take was only told to come again, by a node that still doubts its clock.
 func (c *Checker) refusalPutOff(call *record.Call) bool {
 	if call.Send == nil || call.Reason != "unavailable" || !strings.Contains(call.Message, "clock is in doubt") {
@@ -88,7 +91,7 @@ func (c *Checker) refusalPutOff(call *record.Call) bool {
 	}
 	for _, content := range eventsOf(call.Send) {
 		if c.mistimed(call, record.FromMS(content.TimeMS)) {
-			return c.excuses.Grant("refusal_put_off", c.timeline.clockOff(0, call.End))
+			return c.excuses.Grant("refusal_put_off", c.timeline.clockOff(call.Start.Add(-longestDoubt), call.End))
 		}
 	}
 	return false

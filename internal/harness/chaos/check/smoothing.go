@@ -2,11 +2,11 @@ package check
 
 import (
 	"math"
+	"slices"
 
 	"github.com/uber/h3-go/v4"
 
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
-	"github.com/twinsurge/twinsurge/internal/harness/excuses"
 )
 
 // Sums of six own targets stand for their mean, which keeps the arithmetic whole. No run's cell is a pentagon.
@@ -19,7 +19,7 @@ func (t terms) blend(own, neighbours int64) int64 {
 }
 
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
-func (t terms) targetOf(got record.Multiplier, tally excuses.Tally) (target int64, consistent bool) {
+func (c *Checker) targetOf(got record.Multiplier, t terms) (target int64, consistent bool) {
 	in, want := got.Inputs, record.Inputs{}
 	own := t.own(got.Demand, got.Supply, in.Requests60+in.Trips60, in.FreeDrivers, in.ETADistinct60)
 	switch t.formula {
@@ -38,21 +38,34 @@ func (t terms) targetOf(got record.Multiplier, tally excuses.Tally) (target int6
 	}
 	// A drop to the rule's max doesn't wait for the neighbours, whose targets have no part in it.
 	dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier
-	if t.smoothing != 0 && !tally.Grant("drop_lacks_neighbours", dropped && in.NeighboursTarget == 0) {
+	if t.smoothing != 0 && !c.excuses.Grant("drop_lacks_neighbours", dropped && in.NeighboursTarget == 0 && !c.heardNeighbours(got)) {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
 	return t.blend(own, sumOf(in.NeighboursTarget)), in == want
 }
 
+// heardNeighbours reports whether the cell had been smoothed, with nothing wrong, for long enough before a publication that its owner knew their targets.
+func (c *Checker) heardNeighbours(got record.Multiplier) bool {
+	published := record.FromMS(got.PublishedMS).Add(grain)
+	since := published.Add(-MaxPause)
+	policies := c.steering.allowed(published, func(h *change) bool { return h.ack != nil && h.ack.End < since })
+	return c.timeline.throughout(since, published, connected) &&
+		!slices.ContainsFunc(policies, func(p *policyState) bool { return p.termsOf(got.Cell).smoothing == 0 })
+}
+
 // neighbours bounds the sum of the own targets around a cell, as an owner could have heard them from from to to.
-// Each was announced from inputs that were fresh, unless a fault held them up.
+// Each was announced from inputs that were fresh. In a fault a neighbour's last target stands, which may be from just before it.
 func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.Time) (sum bounds[int64]) {
 	from = from.Add(-partialAge)
-	sound := func(c record.Conditions) bool { return c.Mode != record.Faulty && clocksRight(c) }
+	watermarkMS := max(v.watermarks[0]-partialAge.Milliseconds(), 0)
+	if !c.timeline.throughout(from, to, func(c record.Conditions) bool { return c.Mode != record.Faulty }) {
+		from = max(c.timeline.heardBy(from), c.timeline.began(from))
+		watermarkMS = min(watermarkMS, from.MS())
+	}
+	sound := func(c record.Conditions) bool { return nothingLost(c) && clocksRight(c) }
 	if c.excuses.Grant("neighbours_in_fault", !c.timeline.throughout(from, to, sound)) {
 		return bounds[int64]{sides * floorPrice, sides * ceilingPrice}
 	}
-	watermarkMS := max(v.watermarks[0]-partialAge.Milliseconds(), 0)
 	policies := c.steering.allowed(to, func(h *change) bool { return h.ack != nil && h.commitMS <= watermarkMS })
 	cell, product := record.Split(got.Cell)
 	for _, neighbour := range h3.Cell(h3.IndexFromString(cell)).GridDiskDistances(1)[1] {

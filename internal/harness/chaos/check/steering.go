@@ -268,7 +268,7 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 	value, previous := tenths(got.Multiplier), tenths(got.Previous)
 	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
-		goal, consistent := t.targetOf(got, c.excuses)
+		goal, consistent := c.targetOf(got, t)
 		if got.Cap != "" {
 			k := c.steering.caps[got.Cap]
 			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {

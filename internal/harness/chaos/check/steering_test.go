@@ -75,6 +75,24 @@ func TestOnlyADropToACeilingOfItsTimeIsFreeOfTheLimitOnSteps(t *testing.T) {
 	}
 }
 
+func TestADropMayLackItsNeighboursOnlyBeforeTheyAreHeard(t *testing.T) {
+	s, c := newSteeredStory(), New(func(Violation) {})
+	s.smoothed(1)
+	c.steering.note(s.put)
+	rule := c.steering.policies[0].termsOf(park)
+	for _, drop := range []struct {
+		mode    record.Mode
+		afterMS int64
+		excused bool
+	}{{record.Calm, 1000, true}, {record.Calm, 6000, false}, {record.Faulty, 6000, true}} {
+		c.timeline = timeline{{Mode: drop.mode}}
+		got := record.Multiplier{Cell: park, Multiplier: float64(rule.max) / 10, Previous: 5, PublishedMS: s.put.End.MS() + drop.afterMS, Inputs: record.Inputs{OwnTarget: 1}}
+		if _, consistent := c.targetOf(got, rule); consistent != drop.excused {
+			t.Errorf("%+v: got %t", drop, consistent)
+		}
+	}
+}
+
 func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -112,6 +130,7 @@ func TestEachCheckOfCapsAndPolicyCanFail(t *testing.T) {
 		{"a smoothed price names no neighbours", PriceStep, func(s *steeredStory) { s.put.Steer.Policy.Rules[0].Smoothing = 0.1; s.restAtClimbing() }},
 		{"a price is smoothed", kept, func(s *steeredStory) { s.smoothed(1) }},
 		{"a price is smoothed by neighbours that had no events", PriceInputs, func(s *steeredStory) { s.smoothed(1.1) }},
+		{"so is one in a fault", PriceInputs, func(s *steeredStory) { s.under(record.Conditions{Mode: record.Faulty}); s.smoothed(1.1) }},
 		{"a smoothed price rests at its own target", PriceStale, func(s *steeredStory) {
 			s.put.Steer.Policy.Rules[0].Smoothing = 0.2
 			priceOf(s.topped).PolicyVersion = 0

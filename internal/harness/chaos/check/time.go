@@ -43,6 +43,19 @@ func (t timeline) mostClocksOff(from, to record.Time) bool {
 	return !t.throughout(from, to, mostClocksRight)
 }
 
+// began returns the start of the run, or at if that is earlier.
+func (t timeline) began(at record.Time) record.Time {
+	if len(t) == 0 {
+		return at
+	}
+	return min(at, t[0].At)
+}
+
+// usurped reports whether a call may have reached another cluster's node.
+func (t timeline) usurped(call *record.Call) bool {
+	return !t.throughout(call.Start, call.End, func(c record.Conditions) bool { return c.Usurped != call.Node })
+}
+
 func mostClocksRight(c record.Conditions) bool { return !c.ClockOff || c.MostClocksRight }
 
 // servingSince returns when the stretch without real faults around at began.

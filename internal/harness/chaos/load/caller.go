@@ -31,13 +31,14 @@ type caller struct {
 	http     *http.Client
 	recorder *record.Recorder
 	streams  *atomic.Int64
+	cluster  string // named in every call, unless empty
 }
 
-func newCaller(recorder *record.Recorder) caller {
+func newCaller(recorder *record.Recorder, cluster string) caller {
 	// A dial outlives its call. Without a limit, those to a frozen node would use up the process's files.
 	dialer := &net.Dialer{Timeout: callTimeout}
 	transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 64, IdleConnTimeout: 20 * time.Second}
-	return caller{&http.Client{Transport: transport}, recorder, new(atomic.Int64)}
+	return caller{&http.Client{Transport: transport}, recorder, new(atomic.Int64), cluster}
 }
 
 func (c caller) send(ctx context.Context, node Node, since record.Time, send *record.Send) *record.Call {
@@ -144,6 +145,9 @@ func (c caller) open(ctx context.Context, address string, body any) (*http.Respo
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if c.cluster != "" {
+		request.Header.Set("Twinsurge-Cluster-Name", c.cluster)
+	}
 	return c.http.Do(request)
 }
 

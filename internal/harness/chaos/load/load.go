@@ -44,6 +44,8 @@ type Config struct {
 	Steer bool
 	// Products and FreeDrivers say that the cluster has record.Products, and a life for pings.
 	Products, FreeDrivers bool
+	// Cluster is the name that every call is addressed to, if it is known.
+	Cluster string
 	// Nodes lists the nodes, dead or alive, with at least one in each region.
 	Nodes    func() []Node
 	Recorder *record.Recorder
@@ -71,7 +73,7 @@ type Load struct {
 func New(config Config) *Load {
 	random := rand.New(rand.NewPCG(config.Seed, 1))
 	return &Load{
-		Config: config, caller: newCaller(config.Recorder),
+		Config: config, caller: newCaller(config.Recorder, config.Cluster),
 		city: newCity(random, config.Products), sources: newSources(random), fares: fares{byCell: map[string]*sample{}},
 		sends: make(slots, maxSends), reads: make(slots, maxReads), rereads: make(slots, maxRereads),
 	}

@@ -108,6 +108,8 @@ type Multiplier struct {
 	Cap           string `json:"cap"`
 	Product       string `json:"product,omitempty"`
 	Inputs        Inputs `json:"inputs,omitzero"`
+	// ReaffirmedMS is set in a row of the history that puts an earlier publication back in force.
+	ReaffirmedMS int64 `json:"reaffirmed_ms,string,omitempty"`
 }
 
 // Inputs are those that a run's policies can give a Multiplier. What is left out is zero.

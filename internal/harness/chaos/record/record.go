@@ -100,8 +100,12 @@ type Conditions struct {
 	Lost string `json:"lost,omitempty"`
 	// Wiped names a region whose disks are all destroyed, and its last publications with them.
 	Wiped string `json:"wiped,omitempty"`
-	// Impaired names a lost failure domain's nodes, or one dead, frozen or slow node, while nothing else is wrong and the 5 s that this may cost are over.
+	// Impaired names a lost failure domain's nodes, or one dead, frozen or slow node, while nothing else is wrong.
 	Impaired []string `json:"impaired,omitempty"`
+	// SparedFrom is the end of the 5 s that the latest change to those may cost the others.
+	SparedFrom Time `json:"spared_from,omitempty"`
+	// Usurped names a dead node whose addresses a node of another cluster has.
+	Usurped string `json:"usurped,omitempty"`
 	// Staying names the nodes that neither join nor leave in the latest rescale.
 	Staying []string `json:"staying,omitempty"`
 	// Stampede is true while a region has too many reads and nothing else is wrong, and for 5 s after.
