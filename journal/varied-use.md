@@ -33,3 +33,14 @@ The simulator has neither addresses nor the mesh that tells clusters apart. A se
 | `chaos` with a witness, twice | Passed |
 | test/outside, three times | No breach of safety. One passed, and two had late answers |
 | test/promises: `dead_region`, `false_takeover`, `abandon_under_load`, `backup` | Held |
+
+After the second narrowing, 1,000 seeds from 257200000 and 500 from 1257300000 passed, of which 2 used `lost_order`. Real clusters had four cores.
+
+| run | result |
+|---|---|
+| `chaos` alone: all faults; a witness; takeovers and losses; one node's faults | No violation |
+| Four of `chaos` at once, with a build | All stuck, with syncs of over 500 ms, and one had `stale`, `spread` and `paused`. No wrong answer. One takes about three cores |
+| `other_cluster`, twice | No wrong answer. Three were drawn for one round and missed, so it now claims the round's copies |
+| test/outside alone | Passed |
+| test/outside beside test/promises, twice | Late answers, and once [JUDGE-1501](bugs/JUDGE-1501-a-restated-price-taken-for-a-new-one.md) |
+| test/promises: `abandon_under_load`, `backup`, `clock_steps` | Held |

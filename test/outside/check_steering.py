@@ -75,6 +75,7 @@ def check_obeyed(record, tally, name, steering):
         return
     caps = [cap for cap in steering.caps.values() if covers(cap.scope, name)]
     maxima = [(version, row["t0"], steering.rule(name, version).max) for version, row in steering.policies.items()]
+    made_in = {(p.version, p.published): p.epoch for p in sorted(record.prices[name], key=lambda p: -p.epoch)}
     for p in record.prices[name]:
         if p.via not in ("prices", "stream"):
             continue
@@ -89,8 +90,8 @@ def check_obeyed(record, tally, name, steering):
             tally.check("max_in_time", p.value <= highest, p.t1, name, "2 s after version", least, "with a max of", highest, p)
         if least := max((version for commit, version in steering.commits if commit <= p.watermark), default=0):
             highest = max((most for version, sent, most in maxima if version >= least and sent <= p.t1), default=0)
-            # A publication that is dated after its watermark was made from those very inputs.
-            fresh = p.via == "stream" and p.watermark <= p.published
+            # A publication that is dated after its watermark was made from those very inputs, unless a later owner gives it again.
+            fresh = p.via == "stream" and p.watermark <= p.published and p.epoch == made_in[p.version, p.published]
             tally.check("policy", p.value <= highest and (not fresh or p.policy >= least), p.t1, name, "after version", least, "with a max of", highest, p)
 
 
