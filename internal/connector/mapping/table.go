@@ -3,7 +3,6 @@ package mapping
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"regexp"
 	"slices"
@@ -125,45 +124,12 @@ func (t *Table) Row(row []string, record Record) error {
 			}
 		}
 	}
-	if t.IsLong(row) && t.mayHaveSplitField(row) {
-		return ErrMayBeSplit
+	if len(row) > t.padded && !t.TrailingSeparators && t.mayHaveSplitField(row) {
+		return Doubt{errors.New("the row is longer than the header row, and a comma may have split a number or a text: " +
+			"write numbers without commas and quote texts, or if every row just ends in separators, give the mapping trailing_separators: true")}
 	}
 	return nil
 }
-
-// ErrMayBeSplit is for a row that a stray separator may have made long.
-var ErrMayBeSplit error = Doubt{errors.New("the row is longer than the header row, and a comma may have split a number or a text: " +
-	"write numbers without commas and quote texts, or if every row just ends in separators, give the mapping trailing_separators: true")}
-
-// IsLong reports whether a row is longer than the header row, and the mapping doesn't say why.
-func (t *Table) IsLong(row []string) bool { return len(row) > t.padded && !t.TrailingSeparators }
-
-// Joins yields what a long row may have been, if its extra separators are all within one number or text.
-func (t *Table) Joins(row []string) iter.Seq[[]string] {
-	return func(yield func([]string) bool) {
-		for from := range t.padded {
-			to := from + len(row) - t.padded + 1
-			field := strings.Join(row[from:to], ",")
-			switch {
-			case slices.Contains(row[from:to], ""):
-				continue
-			case groupedNumber.MatchString(field):
-				field = strings.ReplaceAll(field, ",", "")
-			case splitNumber.MatchString(field):
-				field = strings.ReplaceAll(field, ",", ".")
-			case !isText(field):
-				continue
-			}
-			if !yield(slices.Concat(row[:from], []string{field}, row[to:])) {
-				return
-			}
-		}
-	}
-}
-
-func isText(field string) bool { return strings.ContainsFunc(field, unicode.IsLetter) }
-
-var groupedNumber = regexp.MustCompile(`^-?\d{1,3}(,\d{3})+(\.\d+)?$`)
 
 var splitNumber = regexp.MustCompile(`^-?\d{1,3},(\d{3}(\.\d+)?|\d{2})$`)
 
@@ -181,6 +147,7 @@ func (t *Table) mayHaveSplitField(row []string) bool {
 
 // mayHaveSplitText reports whether a field is text that isn't read, and the row would fit as well if that took in the next.
 func (t *Table) mayHaveSplitText(row []string, i int) bool {
+	isText := func(field string) bool { return strings.ContainsFunc(field, unicode.IsLetter) }
 	return isText(row[i]) && !slices.ContainsFunc(t.columns, func(column int) bool {
 		return column == i || column > i && row[column] != "" && !isText(row[column]) && (row[column+1] == "" || isText(row[column+1]))
 	})

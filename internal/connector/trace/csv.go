@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // separatorOf returns the first separator under which a file's first row has the mapping's columns, which is no guess.
@@ -45,8 +44,6 @@ func splitCSV(text io.Reader, start []byte, m *mapping.Mapping) func() (rawRecor
 	s := newCSVSplitter(text, m, separator) // only now, since reading the text may overwrite start
 	if s.err == nil {
 		s.table.Learn(rows)
-		s.mapping, s.sample = m, rows
-		s.raw.doubt = s.doubt
 	}
 	return s.next
 }
@@ -58,10 +55,6 @@ type csvSplitter struct {
 	table  *mapping.Table
 	lines  *bufio.Reader // which rows reads
 	quotes string
-
-	mapping    *mapping.Mapping
-	sample     [][]string // the first rows, until doubt has judged them
-	mayBeSplit bool
 
 	row    []string // the latest, which raw describes
 	raw    rawRecord
@@ -99,17 +92,6 @@ func (s *csvSplitter) next() (rawRecord, error) {
 		s.raw.bad = s.table.Row(s.row, s.raw.values)
 	}
 	return s.raw, s.err
-}
-
-// doubt is for a row that fits as it is, and may have been meant otherwise.
-func (s *csvSplitter) doubt(grid *event.Grid) error {
-	if s.sample != nil {
-		s.mayBeSplit, s.sample = mayAllBeSplit(s.mapping, s.table, s.sample, grid), nil
-	}
-	if s.mayBeSplit && s.table.IsLong(s.row) {
-		return mapping.ErrMayBeSplit
-	}
-	return nil
 }
 
 // preamble matches the first line that tells Excel the separator, and the one that PowerShell's Export-Csv writes.

@@ -63,11 +63,6 @@ func TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt(t *testing.T) {
 		{plain, "at,cell,street,who,x\n_,Main St,4,17,\n", "trailing_separators"},
 		{plain, "at,cell,street,who,x\n_,Main St,17,none,\n", "1 events"},
 		{plain, heading + "_,1,250,\n", "trailing_separators"},
-		{asked + "actor: {from: who, format: string}, where: [{from: street, not_in: [test]}]", "at,cell,street,who,x\n_,Main St,east,17,\n_,Main St,east,18,\n", "trailing_separators"},
-		{guests, heading + "_,Smith,Ann,\n_,Smith,Bo,\n", "trailing_separators"},
-		{guests, heading + "_,Smith,Ann,\n_,Jones,,\n", "2 events"},
-		{plain + "where: [{from: x, not_in: [test], missing: keep}]", heading + "_,1,250,\n", "trailing_separators"},
-		{plain + "where: [{from: x, not_in: [test]}]", heading + "_,1,250,\n", "1 events"},
 		{plain + "trailing_separators: true", heading + "_,1,250,\n", "1 events"},
 		{plain + `where: [{from: "@group", not_in: [test]}]`, `{_, "who": 1, "@group": "test"}` + "\n" + `{_, "who": 1, "@group": "nyc"}`, "1 events"},
 		{plain + `where: [{from: "test?", in: [a]}]`, `{_, "who": 1, "tests": "a", "test?": "b"}`, "backslash"},
@@ -98,5 +93,19 @@ func TestAnAlternativeInAParquetListIsRefused(t *testing.T) {
 	m := must(mapping.Parse([]byte("{time: {from: at, format: unix_s}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: [riders.0.id, at]}}")))
 	if _, err := OpenParquet(fileOf(file.String()), m); err == nil || !strings.Contains(err.Error(), "a list or a map") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRowsThatEndInACommaAfterTheirPlaceAreRead(t *testing.T) {
+	m := must(mapping.Parse([]byte("{time: {from: at, format: unix_s}, lat: lat, lng: lng, kind: {always: RIDE_REQUEST}, actor: {from: rider, format: string}}")))
+	text := "at,rider,lat,lng,speed\n1801420200,r7,40.7581,-73.9855,12.5,\n1801420201,r8,40.7582,-73.9856,13.5,\n"
+	var events int
+	for _, err := range Read(strings.NewReader(text), m, event.Grid{Resolution: 9}) {
+		if events++; err != nil {
+			t.Error(err)
+		}
+	}
+	if events != 2 {
+		t.Errorf("two rows made %d events", events)
 	}
 }

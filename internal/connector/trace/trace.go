@@ -89,9 +89,6 @@ func readEach(text io.Reader, m *mapping.Mapping, grid event.Grid) iter.Seq2[Rec
 // events yields what each shape makes of the record, and reports whether to go on.
 func (raw *rawRecord) events(m *mapping.Mapping, grid *event.Grid, yield func(Record, error) bool) bool {
 	record := Record{Line: raw.line, Place: raw.place * uint64(len(m.Shapes))}
-	if raw.bad == nil && raw.doubt != nil {
-		raw.bad = raw.doubt(grid)
-	}
 	if raw.bad != nil && !mapping.IsDoubt(raw.bad) {
 		return yield(record, &Misfit{raw.line, raw.bad.Error(), raw.text()})
 	}
@@ -168,8 +165,7 @@ type rawRecord struct {
 	unplaced bool           // the file's first row has taken no place
 	values   mapping.Record // unless it is bad beyond a doubt
 	bad      error
-	text     func() string           // until the next is read
-	doubt    func(*event.Grid) error // likewise, or nil
+	text     func() string // until the next is read
 }
 
 // jsonDocument matches the start of an array of objects, or of an indented object.
