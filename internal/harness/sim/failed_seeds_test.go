@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 // A change of timing gives a seed another story, so those of seeds that failed are scripted here.
@@ -245,5 +247,50 @@ func TestARefusedOverrideThatLostItsOtherVoterJoinsTheEarlierOne(t *testing.T) {
 		r.fail(east.leaderless())
 		a.start()
 		east.spared = false
+	})
+}
+
+// The home claims all its zones before it has merged the climb. The owner then hands the zone back without having restated its prices.
+func TestAMovedZoneThatComesHomeJustAfterAnOutageKeepsItsPrice(t *testing.T) {
+	scenario(t, 1, calmRegions(3, 1), func(r *run, _, _ *region) {
+		home := r.regions[r.shape.cluster.Home(crowded.Zone())]
+		owner, move := home.twin(), &shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(crowded.Zone())}}
+		home.insist(move, func() {})
+		owner.awaitPrice(crowded)
+		r.await(r.ordersUnfinished)
+		restoreHome := losePowerEverywhere(home, 0)
+		r.crowd(owner, crowded, event.RideRequest)
+		r.askEveryNode(crowded, 15*time.Second)
+		restoreOwner := losePowerEverywhere(owner, 0)
+		restoreHome()
+		r.pass(5 * time.Second)
+		home.insist(latestDisksOrder, func() {})
+		r.pass(15 * time.Second)
+		restoreOwner()
+		r.pass(time.Second)
+		for _, n := range owner.nodes {
+			n.Stall(actor.Prices, 15*time.Second)
+		}
+		owner.insist(move, func() {})
+		r.askEveryNode(crowded, 15*time.Second)
+		home.awaitPrice(crowded)
+	})
+}
+
+// The log may be level with the clocks again by the time that anybody reads the price.
+func TestTheJudgeSeesALogRunAheadThoughNobodyReadsThePriceThatItDates(t *testing.T) {
+	scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.wildClocks = true }, func(r *run, _, _ *region) {
+		const unread = event.Cell(0x892a100d2c3ffff + 3<<18)
+		g := r.regions[r.shape.cluster.Home(unread.Zone())]
+		r.priceReads = append(r.priceReads, &priceRead{n: g.nodes[0], id: g.nodes[0].id}) // later reads are judged only after this one
+		r.moveAllClocks(800 * ms)
+		g.noteClocks()
+		r.crowd(g, unread, event.RideRequest)
+		r.pass(4 * time.Second)
+		if r.ranAheadTo == 0 || r.ranAheadTo > r.Now()+800+skew {
+			r.fail(fmt.Errorf("at %d, the logs are thought to have run ahead to %d", r.Now(), r.ranAheadTo))
+		}
+		r.priceReads = nil
+		r.moveAllClocks(-800 * ms)
 	})
 }

@@ -66,6 +66,7 @@ func (r *run) noteMade(msg any) {
 		for _, q := range step.Published {
 			if key := (making{q.Cell, q.Version, q.Published}); r.made[key] == 0 {
 				r.made[key] = r.Now()
+				r.noteRunAhead()
 			}
 		}
 	}
@@ -143,9 +144,8 @@ func (r *run) checkSuccession(shown []showing, read *priceRead) error {
 	return nil
 }
 
-// latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
-// A cell's dates only rise, so each publication that follows may add to it.
-func (r *run) latestDate(read *priceRead) event.Millis {
+// noteRunAhead is called whenever a publication is made or first given, as either may go by a log that ran ahead in a spell.
+func (r *run) noteRunAhead() {
 	for _, n := range r.nodes() {
 		if len(n.region.spells) == 0 || !n.Running() {
 			continue
@@ -156,6 +156,12 @@ func (r *run) latestDate(read *priceRead) event.Millis {
 			}
 		}
 	}
+}
+
+// latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
+// A cell's dates only rise, so each publication that follows may add to it.
+func (r *run) latestDate(read *priceRead) event.Millis {
+	r.noteRunAhead()
 	if r.ranAheadTo == 0 {
 		return read.now + lead
 	}

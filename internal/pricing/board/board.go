@@ -32,6 +32,7 @@ type Board struct {
 	Kept [2][]event.Millis
 
 	zones   zone.Table // the terms that have been claimed
+	spared  zone.Table // see quotesTerm
 	claims  int
 	last    [2]last         // by region
 	vouched [2]event.Millis // see Step.Vouch; it is not saved
@@ -92,7 +93,7 @@ func (b *Board) Len() int { return len(b.entries) }
 // Zones returns the terms that have been claimed.
 func (b *Board) Zones() zone.Table { return b.zones }
 
-// ZoneTerm returns the term under which a zone's quotes are in force.
+// ZoneTerm returns a zone's term in Zones.
 func (b *Board) ZoneTerm(z event.Cell) zone.Term { return b.zones.Term(z, b.cluster.Home(z)) }
 
 // Claims counts the claims that have been applied.
@@ -126,7 +127,7 @@ func (b *Board) Apply(s *Step) {
 		defer b.overruleAll(b.yielding(s))
 		b.surging = nil
 		b.forget(func(e *entry) bool { return b.Yields(e.Cell.Zone(), s) })
-		b.zones, b.claims = b.zones.Merge(s.Claim.OwnedBy(s.Region)), b.claims+1
+		b.raiseTerms(s)
 	}
 	var z event.Cell
 	var term zone.Term
@@ -135,7 +136,7 @@ func (b *Board) Apply(s *Step) {
 		for i := range list {
 			q := &list[i]
 			if q.Cell.Zone() != z {
-				z, term = q.Cell.Zone(), b.ZoneTerm(q.Cell.Zone())
+				z, term = q.Cell.Zone(), b.quotesTerm(q.Cell.Zone())
 			}
 			if q.ZoneTerm >= term {
 				b.put(q)
@@ -146,7 +147,7 @@ func (b *Board) Apply(s *Step) {
 		}
 	}
 	for i := range s.Reaffirmed {
-		if q := &s.Reaffirmed[i]; q.ZoneTerm >= b.ZoneTerm(q.Cell.Zone()) {
+		if q := &s.Reaffirmed[i]; q.ZoneTerm >= b.quotesTerm(q.Cell.Zone()) {
 			delete(b.overruled, q.Cell)
 		}
 	}
@@ -154,7 +155,7 @@ func (b *Board) Apply(s *Step) {
 
 // Yields reports whether a step's claim would replace the Board's quotes of a zone.
 func (b *Board) Yields(z event.Cell, s *Step) bool {
-	held, claimed := b.ZoneTerm(z), s.Claim.Term(z, b.cluster.Home(z))
+	held, claimed := b.quotesTerm(z), s.Claim.Term(z, b.cluster.Home(z))
 	return claimed.Owner() == s.Region && (claimed > held || claimed == held && s.Afresh)
 }
 

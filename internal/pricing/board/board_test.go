@@ -174,6 +174,26 @@ func TestBoardsAgreeHoweverTheRegionsStepsInterleave(t *testing.T) {
 		{Region: event.West, Claim: zone.Table{zone.AllOf(event.East): 4}, Restated: []Dated{dated(0, 4, 1, 12)}},
 		{Region: event.West, Published: []Dated{dated(2, 4, 1, 11)}}}
 	want := map[event.Cell]Quote{stadium: west[0].Restated[0].Quote, stadium + 2<<18: west[1].Published[0].Quote}
+	wantInAnyOrder(t, east, west, want)
+}
+
+// The zone has moved to the west. The east renews its own terms twice, and at last takes over.
+func TestAClaimOnAllOfAHomeSparesTheStepsOfAZoneThatHasMoved(t *testing.T) {
+	all := zone.AllOf(event.East)
+	east := []*Step{
+		{Published: []Dated{dated(0, 1, 1, 12)}},
+		{Claim: zone.Table{all: 35, stadium.Zone(): 36}},
+		{Claim: zone.Table{all: 69, stadium.Zone(): 70}}}
+	west := []*Step{
+		{Region: event.West, Claim: zone.Table{stadium.Zone(): 2}, Restated: []Dated{dated(0, 2, 1, 12)}},
+		{Region: event.West, Published: []Dated{dated(0, 2, 2, 13)}}}
+	wantInAnyOrder(t, east, west, map[event.Cell]Quote{stadium: west[1].Published[0].Quote})
+	takeover := &Step{Claim: zone.Table{all: 87}, Restated: []Dated{dated(0, 87, 1, 12)}}
+	wantInAnyOrder(t, append(east, takeover), west, map[event.Cell]Quote{stadium: takeover.Restated[0].Quote})
+}
+
+func wantInAnyOrder(t *testing.T, east, west []*Step, want map[event.Cell]Quote) {
+	t.Helper()
 	for seed := range uint64(50) {
 		b, random, logs := New(cluster), rand.New(rand.NewPCG(seed, 0)), [][]*Step{east, west}
 		for len(logs[0])+len(logs[1]) > 0 {

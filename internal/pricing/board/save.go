@@ -26,6 +26,9 @@ func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []by
 	bases := slices.Clone(b.bases)
 	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, QuoteCount: uint32(len(entries)),
 		Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
+	if len(b.spared) > 0 {
+		pb.Spared = lease.EncodeZones(b.spared)
+	}
 	for r, l := range b.last {
 		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, Node: l.node, KeptMs: convert[int64](b.Kept[r])})
 	}
@@ -47,7 +50,7 @@ func (b *Board) Restore(saved []byte) error {
 	if proto.Unmarshal(saved, pb) != nil || len(pb.Last) != len(b.last) {
 		return errMalformed
 	}
-	b.zones, b.floor = lease.DecodeZones(pb.Zones), pb.VersionFloor
+	b.zones, b.spared, b.floor = lease.DecodeZones(pb.Zones), lease.DecodeZones(pb.Spared), pb.VersionFloor
 	for r, l := range pb.Last {
 		b.last[r], b.Kept[r] = last{commit: event.Millis(l.CommitMs), term: l.Term, node: l.Node}, convert[event.Millis](l.KeptMs)
 	}

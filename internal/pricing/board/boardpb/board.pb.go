@@ -282,7 +282,9 @@ type Board struct {
 	// See board.Board.Contradicted.
 	Overruled []*Quotes `protobuf:"bytes,7,rep,name=overruled,proto3" json:"overruled,omitempty"`
 	// How many rows quotes has, so that a load allocates once. From cluster version 4.
-	QuoteCount    uint32 `protobuf:"varint,8,opt,name=quote_count,json=quoteCount,proto3" json:"quote_count,omitempty"`
+	QuoteCount uint32 `protobuf:"varint,8,opt,name=quote_count,json=quoteCount,proto3" json:"quote_count,omitempty"`
+	// See board.Board.quotesTerm. From cluster version 5.
+	Spared        *leasepb.Zones `protobuf:"bytes,9,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *Board) GetQuoteCount() uint32 {
 		return x.QuoteCount
 	}
 	return 0
+}
+
+func (x *Board) GetSpared() *leasepb.Zones {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 // The own targets that a region has announced for a range's cells, and for their neighbours.
@@ -554,7 +563,7 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\xa8\x03\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\"\xd8\x03\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
@@ -563,7 +572,8 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x05rings\x18\x06 \x01(\v2\x16.twinsurge.board.RingsR\x05rings\x125\n" +
 	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x12\x1f\n" +
 	"\vquote_count\x18\b \x01(\rR\n" +
-	"quoteCount\x1ad\n" +
+	"quoteCount\x12.\n" +
+	"\x06spared\x18\t \x01(\v2\x16.twinsurge.lease.ZonesR\x06spared\x1ad\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -609,13 +619,14 @@ var file_twinsurge_board_board_proto_depIdxs = []int32{
 	1,  // 7: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
 	3,  // 8: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
 	1,  // 9: twinsurge.board.Board.overruled:type_name -> twinsurge.board.Quotes
-	3,  // 10: twinsurge.board.Rings.former:type_name -> twinsurge.board.Rings
-	3,  // 11: twinsurge.board.Rings.borrowed:type_name -> twinsurge.board.Rings
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 10: twinsurge.board.Board.spared:type_name -> twinsurge.lease.Zones
+	3,  // 11: twinsurge.board.Rings.former:type_name -> twinsurge.board.Rings
+	3,  // 12: twinsurge.board.Rings.borrowed:type_name -> twinsurge.board.Rings
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }
