@@ -16,7 +16,7 @@ older than --max-age, or from before a rebuild or a restore. The logs drop those
 counted, so the command can be repeated. An event stays in its file if they can't tell.
 
 Totals and past windows will rise, and events that a restore has taken out will count again.
-The prices and caps in those files are not taken.
+The prices and caps in those files are not taken, and events that a log had trimmed are not in them.
 `
 
 func newTakeBackCommand() *cobra.Command {
@@ -53,6 +53,7 @@ func newTakeBackCommand() *cobra.Command {
 			return fmt.Errorf("the logs have taken what they can, but files on %s are damaged, or have events that might count twice; 'twinsurge status' names them",
 				strings.Join(keeping, ", "))
 		}
-		return confirmed(cmd, nil, "The logs have every event that was set aside on %s.", strings.Join(nodes, ", "))
+		return confirmed(cmd, nil, "The logs have every event in the files that are set aside on %s.\n"+
+			"Those lack what their log had trimmed, so after a restore, have senders resend what they sent since the backup.", strings.Join(nodes, ", "))
 	})
 }

@@ -20,7 +20,7 @@ func (r Region) TakeBack(ctx context.Context, name string, progress Progress) (u
 		if untaken = response.GetUntaken(); err != nil || response.Done {
 			return setback(err)
 		}
-		return fmt.Sprintf("%s is sending its files, for which it must be up, both regions must take events, and the link must work", name), nil
+		return fmt.Sprintf("%s is sending its files, for which it must be up and have joined each of its logs, both regions must take events, and the link must work", name), nil
 	})
 	return untaken, err
 }

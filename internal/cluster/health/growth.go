@@ -47,6 +47,7 @@ func (a *assessment) checkUncounted(log *apiv1.ShardStatus, replicas []*apiv1.Sh
 		}
 	}
 	a.add(degraded, fmt.Sprintf("shard %d: the log on %s is none of those that this cluster reads, as on a disk from after the backup that was restored", log.Shard, list(nodes)),
-		fmt.Sprintf("if there was a restore, stop those nodes, move log/%d out of their data directories, and start them; otherwise start every node on its own disk", log.Shard))
+		fmt.Sprintf("if there was a restore, %s counts its events, or to give them up, stop those nodes, move log/%d out of their data directories, and start them; "+
+			"otherwise start every node on its own disk", a.takeBack(nodes...), log.Shard))
 	return true
 }

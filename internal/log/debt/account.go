@@ -23,7 +23,6 @@ type account struct {
 
 	order  *shardpb.TakeBack // nil unless an operator has it sent
 	obeyed []uint64          // the IDs of such orders
-	taken  bool              // wholly, before the order; what the leaders can no longer judge is then not owed
 }
 
 type delivery struct {
@@ -86,9 +85,6 @@ func (c *Courier) failed(a *account, err error) bool {
 func (c *Courier) settle(a *account) {
 	outcome := &shardpb.Debt{LeftOut: a.to[event.East].leftOut + a.to[event.West].leftOut, Through: a.files.end,
 		Outdated: a.to[event.East].outdated || a.to[event.West].outdated}
-	if a.taken {
-		outcome = &shardpb.Debt{Through: a.Last.Index}
-	}
 	note, _ := proto.Marshal(outcome)
 	var err error
 	c.onDisk(func() { err = a.SetNote(note) }, func() {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
@@ -28,12 +29,14 @@ type Courier struct {
 	log     *wal.Log
 	view    *plan.View
 
-	accounts []*account
-	listed   bool
-	counted  uint32 // the log's count of asides, as of that list
-	listedAt time.Duration
-	busy     bool // with the disk
-	closed   bool
+	accounts  []*account
+	listed    bool
+	counted   uint32 // the log's count of asides, as of that list
+	listedAt  time.Duration
+	orders    []uint64 // the IDs of those that were heard
+	listedFor int      // how many of them came before that list
+	busy      bool     // with the disk
+	closed    bool
 }
 
 // NewCourier returns the Courier of a log's directory.
@@ -42,17 +45,26 @@ func NewCourier(env actor.Env, cluster *settings.Cluster, log *wal.Log) (*Courie
 	return &Courier{env: env, cluster: cluster, log: log, listed: len(asides) == 0}, err
 }
 
+// NewCourierAt returns the Courier of a directory that has no open log, and need not exist.
+func NewCourierAt(env actor.Env, cluster *settings.Cluster, disk vfs.FS, dir string) *Courier {
+	return &Courier{env: env, cluster: cluster, log: wal.Unopened(disk, dir)}
+}
+
 // Tick does whatever is due.
 func (c *Courier) Tick(view *plan.View) {
 	c.view = view
-	// An operator may have deleted the files that status names.
-	if _, done := c.log.AsideCounts(); !c.listed || done != c.counted || c.Untaken() && c.env.Uptime()-c.listedAt > timing.Failover {
+	if _, done := c.log.AsideCounts(); !c.current() || done != c.counted || c.Watching() && c.env.Uptime()-c.listedAt > timing.Failover {
 		c.list(done)
 	}
 	for _, a := range c.accounts {
 		c.tend(a)
 	}
 }
+
+func (c *Courier) current() bool { return c.listed && c.listedFor == len(c.orders) }
+
+// Watching reports whether the directory has untaken files, or has had an order. An operator may move files away, and put them back.
+func (c *Courier) Watching() bool { return c.orders != nil || c.Untaken() }
 
 // onDisk runs one job at a time. A job that is passed over is due again at the next Tick.
 func (c *Courier) onDisk(work, done func()) {
@@ -71,9 +83,10 @@ func (c *Courier) onDisk(work, done func()) {
 }
 
 func (c *Courier) list(count uint32) {
+	orders := len(c.orders)
 	var found []*account
 	var err error
-	if c.listed && count == c.counted || c.listedAt == 0 || c.env.Uptime()-c.listedAt > timing.Poll {
+	if c.current() && count == c.counted || c.listedAt == 0 || c.env.Uptime()-c.listedAt > timing.Poll {
 		c.onDisk(func() {
 			var asides []wal.Aside
 			asides, err = c.log.Asides()
@@ -86,7 +99,7 @@ func (c *Courier) list(count uint32) {
 			}
 		}, func() {
 			if c.listedAt = c.env.Uptime(); err == nil {
-				c.listed, c.counted = true, count
+				c.listed, c.counted, c.listedFor = true, count, orders
 				c.replaceAccounts(found)
 			}
 		})
@@ -106,9 +119,12 @@ func (c *Courier) replaceAccounts(found []*account) {
 
 // Obey sends every log again, once for each order, and reports whether that is over. A leader that took one may have lost it since.
 func (c *Courier) Obey(order *shardpb.TakeBack) (done bool) {
+	if !slices.Contains(c.orders, order.Id) {
+		c.orders = append(c.orders, order.Id)
+	}
 	for _, a := range c.accounts {
 		if a.settled != nil && !slices.Contains(a.obeyed, order.Id) {
-			*a = account{Aside: a.Aside, order: order, obeyed: append(a.obeyed, order.Id), taken: !a.untaken()}
+			*a = account{Aside: a.Aside, order: order, obeyed: append(a.obeyed, order.Id)}
 		}
 	}
 	return !c.Sending()
@@ -117,7 +133,7 @@ func (c *Courier) Obey(order *shardpb.TakeBack) (done bool) {
 // Sending reports whether a log that can be read has yet to be handed over.
 func (c *Courier) Sending() bool {
 	asked, _ := c.log.AsideCounts()
-	return !c.listed || asked != c.counted || slices.ContainsFunc(c.accounts, func(a *account) bool { return a.settled == nil && !a.damaged() })
+	return !c.current() || asked != c.counted || slices.ContainsFunc(c.accounts, func(a *account) bool { return a.settled == nil && !a.damaged() })
 }
 
 // Owes reports whether the directory may have the only copy of some events.

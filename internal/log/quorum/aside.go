@@ -19,6 +19,13 @@ func (g *Group) setAside() bool {
 	return true
 }
 
+// Leave sets the log aside, and starts the replica again as on an empty disk. It does nothing soon after a leader was heard.
+func (g *Group) Leave() {
+	if g.unelected() && !g.stopped() && g.setAside() {
+		g.giveWay(wal.State{})
+	}
+}
+
 // setAsideIfStranded is for a replica that has heard another history, and stays in its own. An operator may well empty it.
 func (g *Group) setAsideIfStranded(e *quorumpb.Envelope) {
 	if e.Verdict == quorumpb.Verdict_VERDICT_ADMITTED && g.unelected() && !g.stopped() {

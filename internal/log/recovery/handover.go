@@ -42,7 +42,7 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 		return Resend{Outdated: true}, true
 	}
 	if h.Order != nil {
-		ours.spared = s.Applied.Dedupe().Outlined()
+		ours.spared, ours.byName = s.Applied.Dedupe().Outlined(), true
 	}
 	r.Amends = h.Register != nil && !outdated
 	latest := s.Tip.Closed() + ledger.Millis(s.Cluster.MaxAhead) + ledger.AgeSlack
@@ -70,6 +70,9 @@ func (s *Stage) TakeHandover(of event.Region, h *shardpb.Handover, shared func(*
 		// A log starts over only once the twin has taken all that it can, and has declared the rest.
 		drained := func() bool { return sameLog || h.Pairing.GetLeftOut() == 0 || !s.inGap(e.Closed) }
 		had := sameTwin && h.Pairing.TwinForgot != shardpb.Loss_LOSS_EVENTS && (of != s.Region || e.Closed <= h.Confirmed) || of == s.Region && shared(e) && drained()
+		if h.Order != nil { // a restore may have taken out what either region had confirmed, and leaves one of them its incarnation
+			had = of == s.Region && sameLog && shared(e)
+		}
 		if ours.leftOut > 0 && !had {
 			r.LeftOut += ours.leftOut
 			if first = cmp.Or(first, e.Closed); !outdated { // a rebuild has declared its own gap

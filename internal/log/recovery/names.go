@@ -17,19 +17,21 @@ import (
 
 // namesWait is a leader's state in that.
 type namesWait struct {
-	ofLogZero *registerpb.Numbers // nil until log 0 has answered
-	life      uint64              // of the twin, whose tail waits
-	until     time.Duration
+	ofLogZero *registerpb.Numbers      // nil until log 0 has answered
+	until     map[uint64]time.Duration // by the life or incarnation of each log that has waited
 }
 
 func (s *Stage) awaitsNames(m *memory, life uint64) bool {
 	if len(m.tailNames.GetSignals()) <= len(m.names.Signals) && len(m.tailNames.GetProducts()) <= len(m.names.Products) {
 		return false
 	}
-	if s.names.life != life || s.names.ofLogZero == nil {
-		s.names = namesWait{life: life, until: s.Uptime() + timing.Restart}
+	if s.names.until == nil {
+		s.names.until = map[uint64]time.Duration{}
 	}
-	return s.Uptime() < s.names.until
+	if s.names.until[life] == 0 || s.names.ofLogZero == nil {
+		s.names.ofLogZero, s.names.until[life] = nil, s.Uptime()+timing.Restart
+	}
+	return s.Uptime() < s.names.until[life]
 }
 
 // AskNames returns the questions to log 0.

@@ -128,6 +128,13 @@ type memory struct {
 	declaredBy event.Millis
 	// So has one that the sender names otherwise, whatever its clocks read.
 	names, tailNames *registerpb.Numbers
+	// On an operator's order, a number that was declared again under the same name means the same.
+	byName bool
+}
+
+func (m *memory) renumbered(e *event.Event) bool {
+	declaredSince := m.settings.DeclaredAt(e) > m.declaredBy && (!m.byName || !catalog.NamedBy(m.tailNames, e, m.declaredBy))
+	return declaredSince || catalog.Misnamed(m.names, m.tailNames, e)
 }
 
 func (m *memory) productMisnamed() bool {
@@ -139,7 +146,7 @@ func (m *memory) productMisnamed() bool {
 func (m *memory) sift(span *event.Span, events []event.Event, verdicts []dedupe.Verdict) []dedupe.Verdict {
 	for i, e := range events {
 		forgotten := e.Time < m.oldest && !slices.ContainsFunc(m.spared, func(s dedupe.Stretch) bool { return s.From <= e.Time && e.Time <= s.Through })
-		if forgotten || m.settings.DeclaredAt(&e) > m.declaredBy || catalog.Misnamed(m.names, m.tailNames, &e) {
+		if forgotten || m.renumbered(&e) {
 			verdicts[i] = dedupe.Duplicate
 			if !ledger.IsReservation(span) {
 				m.leftOut++

@@ -79,7 +79,7 @@ func (h *Dispatcher) Receive(from actor.Addr, msg any) {
 		done := make([]bool, len(h.view.Local.Shards))
 		optional := make([]bool, len(done))
 		for s := range done {
-			adding := s >= h.view.Local.OpenShards()
+			adding := s >= h.view.Local.OpenShards() && msg.Order.GetTakeBack() == nil // which a node answers with no leader
 			// Such a log that lacks entries is from after a restore's backup, and must not be made to go on.
 			optional[s] = adding && msg.Order.GetRegister() == nil && !msg.Order.GetAbandon().GetLostEntries()
 			done[s] = adding || msg.Order.GetRegister() != nil && event.Shard(s) != register.Shard

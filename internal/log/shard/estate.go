@@ -10,7 +10,7 @@ import (
 
 // estate is what a retired replica leaves on its disk. Its courier goes on, so that status names the files, and an operator can have them sent.
 type estate struct {
-	courier *debt.Courier // nil unless there are such files, and the shard sleeps
+	courier *debt.Courier // nil unless there are such files or was an order, and the shard sleeps
 	logs    atomic.Pointer[[]*apiv1.SetAsideLog]
 }
 
@@ -25,7 +25,7 @@ func (s *Shard) Estate() []*apiv1.SetAsideLog {
 func (s *Shard) tendEstate(courier *debt.Courier) {
 	if s.estate.courier != courier {
 		return
-	} else if !courier.Untaken() {
+	} else if !courier.Watching() {
 		s.estate.close()
 		return
 	}

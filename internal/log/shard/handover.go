@@ -2,7 +2,9 @@ package shard
 
 import (
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/log/debt"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/recovery"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -13,12 +15,31 @@ import (
 
 // takeBack has this node's files sent on an operator's order, and says how far that has come.
 func (s *Shard) takeBack(from actor.Addr, order *shardpb.Order) {
-	outcome := &shardpb.Outcome{Id: order.Id, Done: s.view != nil && !s.awake}
+	if s.view != nil && !s.awake && s.estate.courier == nil {
+		s.estate.courier = debt.NewCourierAt(s.env, s.Cluster, s.FS, s.Dir)
+		s.tendEstate(s.estate.courier)
+	}
+	apart := s.replica != nil && s.standsApart()
+	if apart && s.addedAfterBackup() {
+		s.group.Leave()
+	}
+	outcome := &shardpb.Outcome{Id: order.Id}
 	if courier := s.anyCourier(); courier != nil {
-		outcome.Done = courier.Obey(order.GetTakeBack())
-		outcome.Untaken = uint32(len(courier.Describe()))
+		outcome.Done = courier.Obey(order.GetTakeBack()) && !apart
+		logs := courier.Describe()
+		if outcome.Untaken = uint32(len(logs)); courier == s.estate.courier {
+			s.estate.logs.Store(&logs)
+		}
 	}
 	s.env.Send(from, outcome)
+}
+
+// standsApart reports whether the replica's own log may have events that no running log has, and so may yet be set aside.
+func (s *Shard) standsApart() bool {
+	state := s.ledger.Recovery()
+	counted := !s.added() || s.ledger.Pairing().GetCountedLife() == state.GetLife()
+	serving := s.group.Leader() != "" && state.GetStage() == recovery.Admitted && counted
+	return !serving && (!s.added() || s.wasCounted())
 }
 
 // takeHandover stores the events of a log that was set aside, like any resend. A leader that can't do so now says nothing, and is asked again.

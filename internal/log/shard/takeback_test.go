@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 )
 
 // setAsideTooLate leaves events 0 to 9 in the files of every node of the east. Of those, 0 and 1 had crossed,
@@ -76,16 +77,22 @@ func TestEntriesThatARangeMayHaveCountedAreNotTakenBack(t *testing.T) {
 	}
 }
 
-func TestTheFilesOfARetiredReplicaAreNamedAndTakenBack(t *testing.T) {
-	t.Parallel()
-	w := setAsideTooLate(t)
-	c, d := w.nodes[east][2], &testNode{addr: w.nodes[east][2].addr.At("d"), disk: vfs.NewMem()}
+// retire replaces node c of the east.
+func (w *twins) retire(c *testNode) {
+	d := &testNode{addr: c.addr.At("d"), disk: vfs.NewMem()}
 	w.nodes[east] = append(w.nodes[east], d)
 	w.start(d)
 	for _, n := range w.nodes[east] {
 		w.Tell(n.addr, &plan.View{Local: &plan.Plan{Version: 2, Shards: []plan.Shard{{Nodes: []string{"a", "b", "d"}, Founders: names}}}, Twin: c.view.Twin})
 	}
 	w.await("the replica to retire", time.Minute, func() bool { return c.Status() == nil })
+}
+
+func TestTheFilesOfARetiredReplicaAreNamedAndTakenBack(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	c := w.nodes[east][2]
+	w.retire(c)
 	if w.Run(5 * time.Second); len(c.Estate()) == 0 {
 		t.Fatal("nothing names its files")
 	}
@@ -178,5 +185,143 @@ func TestEventsOfATimeWithNoOutlineAreTakenBack(t *testing.T) {
 		if logs := n.Status().SetAside; len(logs) == 0 || logs[0].EventsLeftOut == 0 {
 			t.Errorf("status names %v", logs)
 		}
+	}
+}
+
+// commandTakeBack gives the order as a node does, with a plan in which the node's log is the last, and waits for its end.
+func (w *twins) commandTakeBack(n *testNode, p *plan.Plan) (untaken uint32, err error) {
+	self, done := n.addr.Sibling(actor.Orders, 0), false
+	w.Start(self, func(env actor.Env) actor.Actor { return NewDispatcher(env) })
+	what := &shardpb.TakeBack{Node: n.addr.Node, Id: uint64(w.Uptime())}
+	command := &Command{Order: &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: what}}, Timeout: time.Minute, Done: func(e error) { done, err = true, e }}
+	w.Tell(self, &plan.View{Local: p})
+	w.Run(time.Second / 10)
+	w.Tell(self, command)
+	w.await("the command", 2*time.Minute, func() bool { return done })
+	return command.Untaken, err
+}
+
+var oneLog = &plan.Plan{Shards: make([]plan.Shard, 1)}
+
+func TestFilesThatArePutBackAreTakenBack(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*twins, *testNode){
+		"running":   func(*twins, *testNode) {},
+		"restarted": func(w *twins, n *testNode) { w.swap(n, n.disk) },
+		"retired": func(w *twins, n *testNode) {
+			w.swap(n, n.disk)
+			w.awaitVote(n)
+			w.retire(n)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := setAsideTooLate(t)
+			n := w.nodes[east][2]
+			files := n.astrayFiles()
+			move := func(from, to string) {
+				for _, file := range files {
+					if err := n.disk.Rename(from+file, to+file); err != nil {
+						t.Fatal(err)
+					}
+				}
+				w.Run(15 * time.Second)
+			}
+			move("/log/0/", "/")
+			meanwhile(w, n)
+			w.Run(5 * time.Second)
+			move("/", "/log/0/")
+			if untaken, err := w.commandTakeBack(n, oneLog); untaken != 0 || err != nil {
+				t.Fatal(untaken, err)
+			}
+			w.wantSalvaged(west, 10)
+		})
+	}
+}
+
+// The log may have lost them since, as in a restore.
+func TestFilesThatWereTakenAreNamedAgainIfAnOrderLeavesEventsOut(t *testing.T) {
+	t.Parallel()
+	w := setAsideTooLate(t)
+	n := w.nodes[east][0]
+	w.takeBack(&shardpb.TakeBack{Id: 1}, n)
+	w.takeBack(&shardpb.TakeBack{Id: 2, CountedThrough: int64(n.ledger.Closed())}, n)
+	if logs := n.Status().SetAside; len(logs) == 0 || logs[0].EventsLeftOut == 0 {
+		t.Errorf("status names %v", logs)
+	}
+}
+
+func TestTakingBackWaitsForAReplicaThatHasNotJoinedItsLog(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	copies := [2][]vfs.FS{w.backUp(east), w.backUp(west)}
+	w.send(east, []event.Span{span("s", 0, 10)})
+	w.Run(90 * time.Second)
+	later := w.putBack(east, copies[east])[2]
+	w.putBack(west, copies[west])
+	w.Run(2 * time.Minute)
+	w.swap(w.nodes[east][2], later)
+	w.Run(10 * time.Second)
+	if _, err := w.commandTakeBack(w.nodes[east][2], oneLog); err != ErrUnfinished {
+		t.Errorf("the command ended with %v", err)
+	}
+}
+
+// logZero stands in for the log that counts the others. It has nothing set aside.
+type logZero struct {
+	env   actor.Env
+	count func() uint32
+}
+
+func (l logZero) Receive(from actor.Addr, msg any) {
+	switch msg := msg.(type) {
+	case *shardpb.CountQuery:
+		l.env.Send(from, &shardpb.ShardCount{Own: l.count(), Twin: l.count(), Closed: 1, Linked: true})
+	case *shardpb.Order:
+		l.env.Send(from, &shardpb.Outcome{Id: msg.Id, Done: true})
+	}
+}
+
+func TestALogThatWasAddedAfterTheBackupIsTakenBack(t *testing.T) {
+	t.Parallel()
+	w, count := newTwins(t, 1), uint32(1)
+	opened := func(n *testNode) bool {
+		return n.Shard != nil && n.replica != nil && n.leader != nil && n.ledger.TwinSaw() != 0
+	}
+	counted := func() uint32 {
+		if slices.ContainsFunc(w.nodes[east], opened) && slices.ContainsFunc(w.nodes[west], opened) {
+			count = 2
+		}
+		return count
+	}
+	all, later := slices.Concat(w.nodes[:]...), w.nodes[west][2]
+	for _, n := range all {
+		w.kill(n)
+		w.Start(n.addr, func(env actor.Env) actor.Actor { return logZero{env, counted} })
+		n.addr.Shard = 1
+	}
+	p := &plan.Plan{Shards: []plan.Shard{{Nodes: names}, {Nodes: names, Founders: names}}, Adding: 1}
+	addLog := func(kept *testNode) {
+		count = 1
+		for _, n := range all {
+			if w.kill(n); n != kept {
+				n.disk = vfs.NewMem()
+			}
+			w.start(n)
+			w.Tell(n.addr, &plan.View{Local: p, Twin: p})
+		}
+		w.Run(30 * time.Second)
+	}
+	addLog(nil)
+	w.send(east, []event.Span{span("s", 0, 5)})
+	w.send(west, []event.Span{span("s", 5, 10)})
+	w.settle()
+
+	addLog(later)
+	for range 2 {
+		if untaken, err := w.commandTakeBack(later, p); untaken != 0 || err != nil {
+			t.Fatal(untaken, err)
+		}
+		w.settle()
+		w.wantEachOnce(10)
 	}
 }

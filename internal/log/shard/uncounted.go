@@ -20,17 +20,24 @@ type lastCount struct {
 
 // uncounted is quorum.Host.Uncounted.
 func (s *Shard) uncounted() (uncounted, awaited bool) {
-	if !s.added() || s.wasCounted() {
+	if !s.added() || s.wasCounted() || !s.beyondCount() {
 		return false, false
 	}
+	return s.count.Linked || s.count.TwinSuperseded, s.count.TwinSuperseded // otherwise log 0 may have lost a higher count
+}
+
+// addedAfterBackup reports whether this replica has no leader, and was counted in a log that neither region counts now.
+func (s *Shard) addedAfterBackup() bool {
+	return s.added() && s.group.Leader() == "" && s.wasCounted() && s.beyondCount() && s.count.Linked
+}
+
+// beyondCount asks log 0 for its count, and reports whether a recent answer leaves this log out.
+func (s *Shard) beyondCount() bool {
 	self := s.env.Self()
 	for _, node := range s.view.Local.LogNodes(0) {
 		s.env.Send(self.Sibling(actor.Log, 0).At(node), new(shardpb.CountQuery))
 	}
-	if s.count.ShardCount == nil || s.env.Uptime()-s.count.heardAt > timing.Silence || s.count.Own > uint32(self.Shard) {
-		return false, false
-	}
-	return s.count.Linked || s.count.TwinSuperseded, s.count.TwinSuperseded // otherwise log 0 may have lost a higher count
+	return s.count.ShardCount != nil && s.env.Uptime()-s.count.heardAt <= timing.Silence && s.count.Own <= uint32(self.Shard)
 }
 
 func (s *Shard) wasCounted() bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -25,11 +26,17 @@ type Aside struct {
 
 func asideSuffix(last ID) string { return fmt.Sprintf(".%d-%d%s", last.Term, last.Index, astraySuffix) }
 
+// Unopened returns a Log that is good only for Asides and AsideCounts.
+func Unopened(disk vfs.FS, dir string) *Log { return &Log{fs: disk, dir: dir} }
+
 // Asides lists the logs that are set aside in this one's directory. It blocks on the disk.
 func (l *Log) Asides() (found []Aside, _ error) {
 	l.files.Lock()
 	defer l.files.Unlock()
 	names, err := l.fs.List(l.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	slices.Sort(names)
 	for _, name := range names {
 		rest, ok := strings.CutSuffix(name, astraySuffix)

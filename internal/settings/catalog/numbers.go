@@ -112,6 +112,13 @@ func Misnamed(ours, sender *pb.Numbers, e *event.Event) bool {
 		differ(ours.GetSignals(), sender.GetSignals(), int(e.Kind.Signal())-1, (*apiv1.PutSignalRequest).GetName)
 }
 
+// NamedBy reports whether a sender has names for an event's product and signal, and had declared both by a commit time.
+func NamedBy(sender *pb.Numbers, e *event.Event, by event.Millis) bool {
+	product, signal := int(e.Cell.Product())-1, int(e.Kind.Signal())-1
+	return (product < 0 || product < len(sender.GetProducts()) && sender.ProductsMs[sender.Products[product]] <= int64(by)) &&
+		(signal < 0 || signal < len(sender.GetSignals()) && sender.SignalsMs[sender.Signals[signal].GetName()] <= int64(by))
+}
+
 func differ[T any](ours, sender []T, i int, name func(T) string) bool {
 	return 0 <= i && i < len(sender) && (i >= len(ours) || name(ours[i]) != name(sender[i]))
 }
