@@ -2139,7 +2139,7 @@ components:
                     description: The region was wholly down, and has not heard from its twin since.
                 epoch_wait_ms:
                     type: string
-                    description: 'Soon after a restore: for how much longer no price is given, so that another restore would have higher epochs.'
+                    description: For how much longer no price is given, because the epochs have risen faster than the clock. Old disks or a restore must be able to pass them.
                 went_back:
                     type: boolean
                     description: The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.

@@ -949,7 +949,7 @@ type ShardStatus struct {
 	Unconfirmed bool `protobuf:"varint,172,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The region was wholly down, and has not heard from its twin since.
 	PricingMuted bool `protobuf:"varint,17,opt,name=pricing_muted,json=pricingMuted,proto3" json:"pricing_muted,omitempty"`
-	// Soon after a restore: for how much longer no price is given, so that another restore would have higher epochs.
+	// For how much longer no price is given, because the epochs have risen faster than the clock. Old disks or a restore must be able to pass them.
 	EpochWaitMs int64 `protobuf:"varint,460,opt,name=epoch_wait_ms,json=epochWaitMs,proto3" json:"epoch_wait_ms,omitempty"`
 	// The log is refused though it was never overridden, as on an old copy of the disks. From the leader only.
 	WentBack bool `protobuf:"varint,151,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`

@@ -63,6 +63,9 @@ The first draft held an idle cluster so for 60 times its outage, and `region reb
 and windows believe the clocks once no event has disputed them for 2.5 minutes. A later dispute holds the watermark where it is. `TestAnIdleClusterHasWholeWindowsAgainAfterAnOutage` has both.
 `TestAWatermarkThatARebuildGoesBehindIsOfAnotherLife` used this bug to get a watermark ahead. Its senders now share the error until the doubt ends, and it checks the same.
 
+**One log's events dispute the leap for all.** Each log went by its own events and its twin's, so one that had none for 2.5 minutes called wrong windows whole beside a busy one. A reading of that change found it.
+Leaders now tell each other the time of the last dispute, in the optional `Knock.disputed_ms`. They were asked anyway, so it costs no message. `TestNoWindowEndsInTheFutureAfterAllClocksLeap` now sends to one log of two, and fails without this.
+
 **What is left.**
 
 - A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. While the leap is in doubt they are `partial`. `TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt` is marked for the rest.

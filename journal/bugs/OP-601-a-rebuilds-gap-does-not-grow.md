@@ -24,7 +24,7 @@ The questions come before the opening, so a rebuild or a restore in place has th
 | Let every rebuild's gap grow until a command | One more step in the usual case, where the same machines answer |
 
 **What no rule can do.** A second machine with the name and the address of the first, in another network, is the first on an empty disk to everyone who can reach it.
-A backup or a twin that has only run an earlier build has no list, so that gap ends as before.
+That is among [the assumptions](../../docs/guarantees.md#what-they-assume). Version 4 kept no list: see [OP-1456](OP-1456-version-4-lists-no-nodes.md).
 
 **Cost.** After a rebuild or a restore on other addresses, the gap grows until `region abandon --destroyed`. A log's state has three more optional fields, of about 60 bytes for each node, and so has the greeting, which carries a list only while the twin lacks it.
 A log that is not admitted asks each node once a second.

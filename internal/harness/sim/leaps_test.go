@@ -18,16 +18,20 @@ func idleRegions(s *shape) {
 
 // sendDated has each log take an event whose time is so far from the true one.
 func (g *region) sendDated(off time.Duration) {
-	r := g.run
-	for log := range event.Shard(r.shape.cluster.Shards) {
-		r.await(func() error {
-			n := g.nodes[r.Rand.IntN(len(g.nodes))]
-			return n.offerEvent(log, event.Event{Time: r.Now() + event.Millis(off/ms), Cell: r.clients.cells[0], Kind: event.DriverBusy})
-		})
+	for log := range event.Shard(g.run.shape.cluster.Shards) {
+		g.sendDatedTo(log, off)
 	}
 }
 
-// readAfterALeap has a sender of the right time in the east, and watches both regions' watermarks for a while.
+func (g *region) sendDatedTo(log event.Shard, off time.Duration) {
+	r := g.run
+	r.await(func() error {
+		n := g.nodes[r.Rand.IntN(len(g.nodes))]
+		return n.offerEvent(log, event.Event{Time: r.Now() + event.Millis(off/ms), Cell: r.clients.cells[0], Kind: event.DriverBusy})
+	})
+}
+
+// readAfterALeap has a sender of the right time in one log of the east, and watches both regions' watermarks for a while.
 func readAfterALeap(leap, while time.Duration) func(r *run, east, _ *region) {
 	return func(r *run, east, _ *region) {
 		_, release := east.holdStill()
@@ -36,7 +40,7 @@ func readAfterALeap(leap, while time.Duration) func(r *run, east, _ *region) {
 			g.restartWithClocksMoved(leap)
 			defer g.moveClocks(-leap)
 		}
-		for end := r.Elapsed() + while; r.Elapsed() < end; east.sendDated(0) {
+		for end := r.Elapsed() + while; r.Elapsed() < end; east.sendDatedTo(0, 0) {
 			r.pass(15 * time.Second)
 			for _, g := range r.regions {
 				if g.ownWatermark() > r.Now()+timing.Partial {
@@ -48,7 +52,7 @@ func readAfterALeap(leap, while time.Duration) func(r *run, east, _ *region) {
 }
 
 func TestNoWindowEndsInTheFutureAfterAllClocksLeap(t *testing.T) {
-	scenario(t, 2, idleRegions, readAfterALeap(90*time.Second, timing.LeapHold+30*time.Second))
+	scenario(t, 2, func(s *shape) { idleRegions(s); s.cluster.Shards = 2 }, readAfterALeap(90*time.Second, timing.LeapHold+30*time.Second))
 }
 
 func TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt(t *testing.T) {

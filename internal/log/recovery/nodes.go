@@ -53,16 +53,42 @@ type plannedNodes struct {
 	nodes *recoverypb.Nodes
 }
 
-// planned returns all the plan's nodes, since a log that is cut off can move to any.
-func (s *Stage) planned() *recoverypb.Nodes {
-	if p := s.Plan.Local; p != s.inPlan.plan {
-		var places []string
+func (c *plannedNodes) of(p *plan.Plan) *recoverypb.Nodes {
+	if p != c.plan {
+		*c = plannedNodes{p, nodesAt(placesIn(p))}
+	}
+	return c.nodes
+}
+
+func placesIn(p *plan.Plan) (places []string) {
+	if p != nil {
 		for _, m := range p.Members {
 			places = append(places, m.Name+"@"+m.PeerAddr)
 		}
-		s.inPlan = plannedNodes{p, nodesAt(places)}
 	}
-	return s.inPlan.nodes
+	return places
+}
+
+// planned returns all the plan's nodes, since a log that is cut off can move to any.
+func (s *Stage) planned() *recoverypb.Nodes { return s.inPlan.of(s.Plan.Local) }
+
+// recallNodes makes the lists that version 4 didn't keep, from the plans that were on the disk with its log.
+func (l *Life) recallNodes(stored *plan.View) {
+	l.change(func(s *recoverypb.State) { s.Nodes = including(s.Nodes, placesIn(stored.Local)) })
+	l.listTwinNodes(placesIn(stored.Twin))
+}
+
+// trackUnlistedTwin goes by the plan of a twin of version 4, which tells no list.
+func (s *Stage) trackUnlistedTwin() {
+	if g := s.life.twin; g != nil && g.TwinNodesDigest == 0 {
+		s.life.listTwinNodes(s.inTwinPlan.of(s.Plan.Twin).GetPlaces())
+	}
+}
+
+func (l *Life) listTwinNodes(places []string) {
+	if all := including(l.state.TwinNodes, places); all != l.state.TwinNodes {
+		l.change(func(s *recoverypb.State) { s.TwinNodes = all })
+	}
 }
 
 // suspect lists the nodes that an override has left out. One that was called destroyed may have been replaced since.

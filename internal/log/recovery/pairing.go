@@ -102,6 +102,7 @@ func (s *Stage) Hear(node string, g *shardpb.Greeting, received event.Millis) bo
 	s.life.Hear(g.Recovery, testedLog{s.View, received}, s.Uptime())
 	s.life.followGrowth(g.Recovery, received)
 	s.life.trackNodes(s.planned())
+	s.trackUnlistedTwin()
 	s.hearTwinCount(theirs)
 	s.peer.recorded = theirs
 	s.peer.wholeAt = g.WholeAt

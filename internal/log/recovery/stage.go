@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/digest"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
@@ -35,6 +36,7 @@ type Stage struct {
 	lostPrices bool // see CheckKept; not yet in an entry
 	inquiry    inquiry
 	inPlan     plannedNodes
+	inTwinPlan plannedNodes
 
 	seeding  seeding
 	drain    drain
@@ -57,10 +59,12 @@ type Inputs struct {
 	Early        bool     // likewise
 }
 
-// Origin is what Raft knows of how the log's life began. The numbers are those of an Election.
+// Origin is what Raft and the node know of how the log's life began. The numbers are those of an Election.
 type Origin struct {
 	Life, Minorities, Rollbacks uint64
 	Abandoned                   []string // see quorum.Life
+
+	FirstPlans *plan.View // those that the node started with, and so its disk's if that had any
 }
 
 // NewStage returns the Stage of a new leader.
@@ -70,7 +74,10 @@ func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Sta
 	s.life = Lead(view.Tip.Recovery(), Election{Region: view.Region, Life: origin.Life, Overridden: elections.NewTo(view.Tip.Pairing()),
 		Minorities: origin.Minorities, Rollbacks: origin.Rollbacks, Closed: view.Tip.Closed(), Uptime: view.Uptime()})
 	s.inquiry.clearUntil = map[string]time.Duration{}
-	if s.life.State().Nodes == nil { // a State may have been stored without that list
+	if len(s.life.State().Nodes.GetPlaces()) == 0 && view.Tip.Open() && origin.FirstPlans != nil {
+		s.life.recallNodes(origin.FirstPlans)
+	}
+	if view.Tip.Recovery().GetNodes() == nil { // a State may have been stored without that list
 		s.life.suspect(s.life.State().Unheard)
 	}
 	if elections.NewTo(view.Tip.Pairing()) && view.Tip.Recovery().GetLife() != origin.Life {

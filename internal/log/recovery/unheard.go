@@ -39,14 +39,18 @@ func (s *Stage) AskUnheard(lineage uint64) (questions []ledger.Message) {
 	s.inquiry.due = s.Uptime() + timing.Report
 	for _, node := range namesOf(nodes.GetPlaces()) {
 		if node != s.Self().Node {
-			questions = append(questions, ledger.Message{To: s.Self().At(node), Body: &shardpb.RivalCheck{Lineage: lineage}})
+			questions = append(questions, ledger.Message{To: s.Self().At(node), Body: &shardpb.RivalCheck{Lineage: lineage, AskedAt: int64(s.Uptime())}})
 		}
 	}
 	return questions
 }
 
-// HearClear takes a node's word that it holds no other history of the log.
-func (s *Stage) HearClear(node string) { s.inquiry.clearUntil[node] = s.Uptime() + clearFor }
+// HearClear takes a node's word that it holds no other history of the log. It may be as old as the question.
+func (s *Stage) HearClear(node string, askedAt time.Duration) {
+	if s.ledAt <= askedAt && askedAt <= s.Uptime() {
+		s.inquiry.clearUntil[node] = max(s.inquiry.clearUntil[node], askedAt+clearFor)
+	}
+}
 
 // unheard returns the places where another history may be running. A node speaks only for the address that it has now.
 func (s *Stage) unheard() (places []string) {

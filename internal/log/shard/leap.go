@@ -122,6 +122,7 @@ func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
 	}
 	if s.leapInDoubt() {
 		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
+		s.leader.unseen.dispute(min(event.Millis(answer.DisputedMs), s.ledger.Closed()))
 	}
 	if s.show(event.Millis(answer.ClosedMs)); from.Region == s.env.Self().Region {
 		s.hearAgreedTime(from, answer)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,7 +36,8 @@ type twins struct {
 	memory  budget.Memory
 	nodes   [2][]*testNode
 	cut     bool
-	founded bool // the logs have paired once
+	founded bool       // the logs have paired once
+	cached  *plan.View // what a node starts with, if not the usual plans
 
 	checkpointEvery time.Duration
 }
@@ -74,7 +76,7 @@ func (w *twins) start(n *testNode) {
 	})
 	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}
 	p.Founding = !w.founded
-	w.Tell(n.addr, &plan.View{Local: p, Twin: p})
+	w.Tell(n.addr, cmp.Or(w.cached, &plan.View{Local: p, Twin: p}))
 }
 
 // crash ends a node's process, and leaves it the mark by which it can prove its disk.

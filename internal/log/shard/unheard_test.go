@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -75,12 +76,17 @@ func (w *twins) wantGrowthUntilDestroyed(nodes ...string) {
 	w.wantGap(said, false)
 }
 
+func planOn(host string, members []string) *plan.Plan {
+	p := &plan.Plan{Shards: []plan.Shard{{Nodes: members[:3], Founders: members[:3]}}}
+	for _, name := range members {
+		p.Members = append(p.Members, plan.Member{Name: name, PeerAddr: name + "." + host})
+	}
+	return p
+}
+
 // locate tells the running nodes that the east has those members, all on one host. The first three have its log.
 func (w *twins) locate(host string, members ...string) {
-	plans := [2]*plan.Plan{{Shards: []plan.Shard{{Nodes: members[:3], Founders: members[:3]}}}, {Shards: []plan.Shard{{Nodes: names, Founders: names}}}}
-	for _, name := range members {
-		plans[east].Members = append(plans[east].Members, plan.Member{Name: name, PeerAddr: name + "." + host})
-	}
+	plans := [2]*plan.Plan{planOn(host, members), {Shards: []plan.Shard{{Nodes: names, Founders: names}}}}
 	for _, n := range slices.Concat(w.nodes[:]...) {
 		if n.Shard != nil {
 			w.Tell(n.addr, &plan.View{Local: plans[n.addr.Region], Twin: plans[n.addr.Region.Twin()]})
@@ -159,4 +165,44 @@ func TestAGapGrowsForANodeThatHadNoReplicaAndHasFallenSilent(t *testing.T) {
 	w.locate("old", "c", "e", "a", "f", "b", "d")
 	w.Run(20 * time.Second)
 	w.wantGrowthUntilDestroyed("b", "d")
+}
+
+// Plans without members leave a log with no lists, as version 4 does.
+func TestALogWithoutListsGoesByThePlansOnItsDisks(t *testing.T) {
+	t.Parallel()
+	for _, host := range []string{"old", "new"} {
+		w := newTwins(t, 1)
+		replaced := w.restoreUnlisted("old", host)
+		if host == "new" {
+			w.wantGrowthUntilDestroyed(names...)
+		} else {
+			w.wantGap(replaced+1000, false)
+		}
+	}
+}
+
+func TestAGapGrowsThoughTheOldPlansWereReplacedBeforeTheLogHadALeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "OP-1456")
+	w := newTwins(t, 1)
+	if w.restoreUnlisted("new", "new"); len(w.leader(east).Status().Unheard) == 0 {
+		bug.Errorf("no gap grows for the machines that made the backup")
+	}
+}
+
+// restoreUnlisted restores the east on one host, from disks whose plans name another, and returns the time of the backup.
+func (w *twins) restoreUnlisted(cached, host string) event.Millis {
+	p := planOn(cached, names)
+	at := w.Now()
+	w.cached = &plan.View{Local: p, Twin: p}
+	w.putBack(east, w.backUp(east))
+	w.cached = nil
+	w.wipe(west)
+	w.locate(host, names...)
+	w.refill(west)
+	w.Run(time.Minute)
+	if got := w.leader(west).Status().Unheard; !slices.Equal(got, names) {
+		w.t.Fatalf("the west, whose new plan has none of its old addresses, has a gap that grows for %v", got)
+	}
+	return at
 }

@@ -20,7 +20,7 @@ type unseenTime struct {
 	leap   *leasepb.Leap // nil if there is none; replaced, never changed
 	offset event.Millis  // the latest commit time, less Uptime
 
-	disputed event.Millis // the latest commit time at which an event bore the old time
+	disputed event.Millis // the latest commit time at which an event of any log bore the old time
 
 	// lead is how many more events bear the new time than the old: in the period since countedFrom, and in the one before.
 	lead        [2]int

@@ -2224,7 +2224,9 @@ type Knock struct {
 	// In an answer: a time that the replica has seen come by its uptime, or seen confirmed.
 	SeenMs int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
 	// In an answer within a region: the time that the twin last agreed with, carried on by the replica's uptime.
-	AgreedMs      int64 `protobuf:"varint,8,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
+	AgreedMs int64 `protobuf:"varint,8,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
+	// In a leader's answer: the latest commit time at which an event, of any log, bore the time from before a leap.
+	DisputedMs    int64 `protobuf:"varint,9,opt,name=disputed_ms,json=disputedMs,proto3" json:"disputed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2311,6 +2313,13 @@ func (x *Knock) GetSeenMs() int64 {
 func (x *Knock) GetAgreedMs() int64 {
 	if x != nil {
 		return x.AgreedMs
+	}
+	return 0
+}
+
+func (x *Knock) GetDisputedMs() int64 {
+	if x != nil {
+		return x.DisputedMs
 	}
 	return 0
 }
@@ -2886,9 +2895,11 @@ func (*Order_Register) isOrder_What() {}
 
 // RivalCheck asks a node whether it holds no history of the log but that of this lineage. If so, it comes back with clear set.
 type RivalCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lineage       uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Clear         bool                   `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Clear   bool                   `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
+	// The asker's uptime, which the answer repeats.
+	AskedAt       int64 `protobuf:"varint,3,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2935,6 +2946,13 @@ func (x *RivalCheck) GetClear() bool {
 		return x.Clear
 	}
 	return false
+}
+
+func (x *RivalCheck) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
 }
 
 // TakeBack has a node send the logs that it has set aside, whatever their age and their pairing.
@@ -3860,7 +3878,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\xd7\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xf8\x01\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
@@ -3869,7 +3887,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\basked_ms\x18\x05 \x01(\x03R\aaskedMs\x12\x1b\n" +
 	"\tclosed_ms\x18\x06 \x01(\x03R\bclosedMs\x12\x17\n" +
 	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\x12\x1b\n" +
-	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\"\xd5\a\n" +
+	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\x12\x1f\n" +
+	"\vdisputed_ms\x18\t \x01(\x03R\n" +
+	"disputedMs\"\xd5\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -3927,11 +3947,12 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aunready\x18\x11 \x01(\bR\aunready\x12\x17\n" +
 	"\agive_up\x18- \x01(\bR\x06giveUpB\x06\n" +
 	"\x04whatB\r\n" +
-	"\v_after_term\"<\n" +
+	"\v_after_term\"W\n" +
 	"\n" +
 	"RivalCheck\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x14\n" +
-	"\x05clear\x18\x02 \x01(\bR\x05clear\"W\n" +
+	"\x05clear\x18\x02 \x01(\bR\x05clear\x12\x19\n" +
+	"\basked_at\x18\x03 \x01(\x03R\aaskedAt\"W\n" +
 	"\bTakeBack\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12'\n" +
