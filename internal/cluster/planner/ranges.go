@@ -65,9 +65,22 @@ func (r *round) finishMove(i int) {
 		g.Replicas, g.Asked = slices.Concat(g.Goal[:replicas], outgoing), r.next.Version
 		return
 	}
-	if !slices.ContainsFunc(outgoing, func(name string) bool { return r.copyOn(name, i).GetPublisherTerm() != 0 }) && !r.dropsLostPrices(i, outgoing) {
-		*g = plan.Range{Replicas: g.Goal[:replicas:replicas], Keepers: g.Goal[replicas:]}
+	if slices.ContainsFunc(outgoing, func(name string) bool { return r.copyOn(name, i).GetPublisherTerm() != 0 }) {
+		return
 	}
+	if !r.dropsLostPrices(i, outgoing) {
+		*g = plan.Range{Replicas: g.Goal[:replicas:replicas], Keepers: g.Goal[replicas:]}
+		return
+	}
+	// The log may be mended only after a dead node's removal, so that must not wait for the others.
+	g.Replicas = slices.DeleteFunc(slices.Clone(g.Replicas), r.givenUp)
+	g.Keepers = slices.DeleteFunc(slices.Clone(g.Keepers), r.givenUp)
+}
+
+// givenUp reports whether a node is down, and an operator is removing it.
+func (r *round) givenUp(name string) bool {
+	n := r.byName[name]
+	return n == nil || n.Draining && n.report == nil
 }
 
 // dropsLostPrices reports whether an outgoing replica may have the last copy of prices that their log has lost.
@@ -80,9 +93,7 @@ func (r *round) dropsLostPrices(i int, outgoing []string) bool {
 	log := r.leaders()[event.Range(i).LeaseShard(r.cfg.Shards)]
 	unmended := log.GetDormant() != "" || len(log.GetLackingPrices())+len(log.GetForgetful()) > 0
 	return slices.ContainsFunc(outgoing, func(name string) bool {
-		n := r.byName[name]
-		givenUp := n == nil || n.Draining && n.report == nil
-		return unmended && !givenUp || r.copyOn(name, i).GetStrayedMs() != 0
+		return unmended && !r.givenUp(name) || r.copyOn(name, i).GetStrayedMs() != 0
 	})
 }
 

@@ -34,3 +34,25 @@ func TestAMoveKeepsTheLastReplicaThatHasReadLostEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatWaitsForItsLogLetsARemovedDeadNodeGo(t *testing.T) {
+	goal := []string{"a", "b", "c"}
+	for _, moving := range []plan.Range{
+		{Replicas: []string{"a", "b", "d", "dead"}, Keepers: []string{"c"}, Goal: goal},
+		{Replicas: []string{"a", "b", "d"}, Keepers: []string{"dead", "c"}, Goal: goal},
+	} {
+		pl := New(Config{Shards: 1, Ranges: 1}, 0)
+		for _, name := range []string{"a", "b", "c", "d"} {
+			pl.Observe(Report{Member: plan.Member{Name: name}, Version: 1, Cores: 2, Ranges: []*apiv1.RangeCopy{{State: serving, CheckpointMs: 1}},
+				Shards: []*apiv1.ShardStatus{{Role: leader, Dormant: apiv1.DormantTwin}}}, 0)
+		}
+		p, _ := pl.Next(nil, 0)
+		p.Members = append(p.Members, plan.Member{Name: "dead", Down: true, Draining: true})
+		p.Ranges[0] = moving
+		r := pl.newRound(p, 0)
+		r.finishMove(0)
+		if got := r.next.Ranges[0]; !slices.Equal(slices.Concat(got.Replicas, got.Keepers), []string{"a", "b", "d", "c"}) {
+			t.Errorf("%v became %v", moving, got)
+		}
+	}
+}
