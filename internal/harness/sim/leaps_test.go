@@ -4,9 +4,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -89,4 +91,77 @@ func TestAnIdleClusterHasWholeWindowsAsSoonAsItIsRestored(t *testing.T) {
 		}
 		east.sendDated(0)
 	})
+}
+
+// whileALeapIsDisputed has something happen under clocks that are ahead. Log 0 of the east gets events of the right time throughout.
+func whileALeapIsDisputed(happen func(r *run, east, west *region)) func(r *run, east, west *region) {
+	const leap = 90 * time.Second
+	return func(r *run, east, west *region) {
+		r.pass(15 * time.Second)
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(leap)
+			defer g.moveClocks(-leap)
+		}
+		r.pass(15 * time.Second)
+		east.sendDatedTo(0, 0)
+		watching := true
+		var watch func()
+		watch = func() {
+			if watching {
+				r.forbidWatermarksPast(r.Now() + timing.Partial)
+				r.After(20*ms, watch)
+			}
+		}
+		watch()
+		happen(r, east, west)
+		r.pass(15 * time.Second)
+		watching = false
+		for _, g := range r.regions {
+			g.ownWatermark() // so there has been one to watch
+		}
+	}
+}
+
+func (r *run) forbidWatermarksPast(limit event.Millis) {
+	for _, g := range r.regions {
+		for _, n := range g.nodes {
+			if n.State == nil || slices.ContainsFunc(n.shards(), func(s *apiv1.ShardStatus) bool { return s.Pairing == "rebuilding" }) {
+				continue
+			}
+			if read, ok := r.readCell(n, crowded, g.closed().Second()); ok && read.Watermarks[g.id] > limit {
+				r.fail(fmt.Errorf("%s vouches for a window that ends in the future: %v", n.Name, n.shards()))
+			}
+		}
+	}
+}
+
+func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
+	for name, happen := range map[string]func(r *run, east, west *region){
+		"leaders change": func(r *run, east, _ *region) {
+			for range 11 {
+				r.pass(15 * time.Second)
+				east.sendDatedTo(0, 0)
+			}
+			for _, n := range east.nodes {
+				n.Kill()
+				r.pass(3 * time.Second)
+				n.start()
+				r.pass(5 * time.Second)
+			}
+		},
+		"logs are added": func(r *run, _, _ *region) {
+			r.beginGrowth()
+			r.pass(time.Minute)
+		},
+		"the west is rebuilt": func(r *run, _, west *region) {
+			r.ledger.LoseRegion(west.id, r.Elapsed())
+			west.wipe()
+			west.restartWithClocksMoved(0)
+			r.pass(90 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 1, func(s *shape) { idleRegions(s); growable(s) }, whileALeapIsDisputed(happen))
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -21,6 +22,8 @@ type shownTime struct {
 	stored  event.Millis // likewise, of the last entry that was on the disk at the start. A mark adds the outage to that time
 	askedAt time.Duration
 	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up
+
+	inherited *leasepb.Leap // another log's leap in doubt, until this one's entries carry it
 }
 
 // Timekeeper is the node's clock, which judges a step back by what the logs have seen.
@@ -84,7 +87,9 @@ func (s *Shard) leapUnconfirmed() bool {
 func (s *Shard) watchLeap(beats int) {
 	s.keepSeenTime()
 	if s.leapInDoubt() {
-		s.askSiblings()
+		s.askSiblings(len(s.view.Local.Shards))
+	} else if !s.keepsOwnTime() && int(s.env.Self().Shard) >= s.Cluster.Shards { // an added log
+		s.askSiblings(1)
 	}
 	if s.show(s.ledger.Closed()); !s.leapUnconfirmed() {
 		s.shown.heldFor = 0
@@ -96,17 +101,17 @@ func (s *Shard) watchLeap(beats int) {
 		s.show(s.Wall())
 	}
 	if s.leader != nil {
-		s.askSiblings()
+		s.askSiblings(len(s.view.Local.Shards))
 	}
 }
 
-// askSiblings asks the region's other replicas how far they are, since senders may use only some logs. The twin's are asked anyway.
-func (s *Shard) askSiblings() {
+// askSiblings asks the other replicas of the region's first logs how far they are, since senders may use only some logs. The twin's are asked anyway.
+func (s *Shard) askSiblings(logs int) {
 	if s.env.Uptime()-s.shown.askedAt < timing.Heartbeat {
 		return
 	}
 	s.shown.askedAt = s.env.Uptime()
-	for other := range event.Shard(len(s.view.Local.Shards)) {
+	for other := range event.Shard(logs) {
 		for _, node := range s.view.Local.LogNodes(other) {
 			if other != s.env.Self().Shard || node != s.env.Self().Node {
 				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{})
@@ -120,10 +125,7 @@ func (s *Shard) hearKnock(from actor.Addr, answer *shardpb.Knock) {
 	if s.replica == nil {
 		return
 	}
-	if s.leapInDoubt() {
-		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
-		s.leader.unseen.dispute(min(event.Millis(answer.DisputedMs), s.ledger.Closed()))
-	}
+	s.hearDoubt(answer)
 	if s.show(event.Millis(answer.ClosedMs)); from.Region == s.env.Self().Region {
 		s.hearAgreedTime(from, answer)
 		return

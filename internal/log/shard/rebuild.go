@@ -50,6 +50,7 @@ func (l *leader) commitCopies() {
 		}
 		p := l.begin()
 		p.Closed = theirs.Closed
+		p.Unvouched = l.shown.inherited.GetByMs()
 		l.mergeEntry(p, theirs)
 		l.propose(p)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/ledger"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -26,6 +27,15 @@ type unseenTime struct {
 	lead        [2]int
 	countedFrom time.Duration
 	full        bool // a whole period has been counted, so no one sender is ahead just for being first
+}
+
+// unseenSoFar is where a new leader takes the doubt over. No entry says when the leap was last disputed, so a hold of the watermark begins anew.
+func (s *Shard) unseenSoFar(now time.Duration) unseenTime {
+	u := unseenTime{leap: s.ledger.Leap(), offset: s.ledger.Closed() - millis(s.lastSeen), countedFrom: now}
+	if s.ledger.WatermarkBound() < s.ledger.Closed() {
+		u.dispute(u.offset + millis(now))
+	}
+	return u
 }
 
 // advance takes the commit time of the next entry.
@@ -86,6 +96,10 @@ func (u *unseenTime) hearReplica(seen event.Millis, now time.Duration) {
 func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	before := l.unseen.leap
 	l.unseen.advance(l.tip.Closed(), event.Millis(p.Closed), now)
+	if l.shown.inherited != nil {
+		l.unseen.leap, l.shown.inherited = l.shown.inherited, nil
+		l.unseen.dispute(event.Millis(p.Closed))
+	}
 	l.unseen.hearReplica(l.seenTime(), now)
 	l.unseen.dispute(l.tip.TwinLast().Events) // or the twin would have ended the doubt
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
@@ -103,7 +117,9 @@ func (s *Shard) seenTime() event.Millis { return s.shown.seen + millis(s.env.Upt
 // keepSeenTime doesn't follow a log that falls behind, so that its catching up is no leap. The clock keeps a fast Uptime from adding up.
 func (s *Shard) keepSeenTime() {
 	seen := min(s.seenTime(), s.env.Now())
-	if s.ledger.Leap() == nil {
+	if s.ledger.Leap() != nil {
+		s.shown.inherited = nil
+	} else if s.shown.inherited == nil && !s.leapInDoubt() {
 		seen = max(seen, s.ledger.Closed())
 	}
 	s.shown.seen = seen - millis(s.env.Uptime())
@@ -111,3 +127,33 @@ func (s *Shard) keepSeenTime() {
 
 // leapInDoubt reports whether this replica leads a log that has followed a leap which nothing has confirmed.
 func (s *Shard) leapInDoubt() bool { return s.leader != nil && s.leader.unseen.leap != nil }
+
+// keepsOwnTime is false while a log is being founded or refilled. It has then seen no time pass, and inherits the other logs' doubt.
+func (s *Shard) keepsOwnTime() bool { return s.ledger.Open() && s.ledger.Closed() != 0 }
+
+// tellDoubt fills in the answer to a knock. A restore's order has confirmed the leap before it, which its rebuild then ends.
+func (s *Shard) tellDoubt(answer *shardpb.Knock) {
+	if !s.keepsOwnTime() {
+		return
+	}
+	answer.SeenMs = int64(s.seenTime())
+	if leap := s.ledger.Leap(); event.Millis(leap.GetToMs()) > s.ledger.Ownership().RestoredAt() {
+		answer.Leap = leap
+	}
+	if s.leader != nil {
+		answer.DisputedMs = int64(s.leader.unseen.disputed)
+	}
+}
+
+// hearDoubt takes such an answer.
+func (s *Shard) hearDoubt(answer *shardpb.Knock) {
+	if answer.Leap != nil && !s.keepsOwnTime() {
+		s.shown.inherited, s.shown.seen = answer.Leap, 0
+	} else if s.env.Now()-event.Millis(answer.SeenMs) <= timing.Partial {
+		s.shown.inherited = nil
+	}
+	if s.leapInDoubt() {
+		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
+		s.leader.unseen.dispute(min(event.Millis(answer.DisputedMs), s.ledger.Closed()))
+	}
+}

@@ -67,11 +67,8 @@ func (s *Shard) knockBack(to actor.Addr, knock *shardpb.Knock) {
 	s.tellTime(knock, answer)
 	if s.replica != nil {
 		answer.ClosedMs = int64(s.ledger.Closed())
-		answer.SeenMs = int64(s.seenTime())
+		s.tellDoubt(answer)
 		s.tellAgreedTime(to, answer)
-		if s.leader != nil {
-			answer.DisputedMs = int64(s.leader.unseen.disputed)
-		}
 	}
 	if len(knock.Warmup) > 0 && s.replica != nil {
 		answer.Warmup = s.warmupFor(to.Node, 0)

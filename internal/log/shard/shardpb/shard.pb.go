@@ -2226,7 +2226,9 @@ type Knock struct {
 	// In an answer within a region: the time that the twin last agreed with, carried on by the replica's uptime.
 	AgreedMs int64 `protobuf:"varint,8,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
 	// In a leader's answer: the latest commit time at which an event, of any log, bore the time from before a leap.
-	DisputedMs    int64 `protobuf:"varint,9,opt,name=disputed_ms,json=disputedMs,proto3" json:"disputed_ms,omitempty"`
+	DisputedMs int64 `protobuf:"varint,9,opt,name=disputed_ms,json=disputedMs,proto3" json:"disputed_ms,omitempty"`
+	// In an answer: the leap that the log has in doubt, for one that is being added or refilled.
+	Leap          *leasepb.Leap `protobuf:"bytes,10,opt,name=leap,proto3" json:"leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2322,6 +2324,13 @@ func (x *Knock) GetDisputedMs() int64 {
 		return x.DisputedMs
 	}
 	return 0
+}
+
+func (x *Knock) GetLeap() *leasepb.Leap {
+	if x != nil {
+		return x.Leap
+	}
+	return nil
 }
 
 // Ledger is a shard's replicated state, less the dedupe table.
@@ -3878,7 +3887,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vpatience_ms\x18\v \x01(\x03R\n" +
 	"patienceMs\x12\x14\n" +
 	"\x05found\x18\f \x01(\bR\x05found\x12\x0e\n" +
-	"\x02to\x18\r \x01(\tR\x02to\"\xf8\x01\n" +
+	"\x02to\x18\r \x01(\tR\x02to\"\xa3\x02\n" +
 	"\x05Knock\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\bR\x04back\x12\x16\n" +
 	"\x06warmup\x18\x02 \x01(\fR\x06warmup\x12\x19\n" +
@@ -3889,7 +3898,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\aseen_ms\x18\a \x01(\x03R\x06seenMs\x12\x1b\n" +
 	"\tagreed_ms\x18\b \x01(\x03R\bagreedMs\x12\x1f\n" +
 	"\vdisputed_ms\x18\t \x01(\x03R\n" +
-	"disputedMs\"\xd5\a\n" +
+	"disputedMs\x12)\n" +
+	"\x04leap\x18\n" +
+	" \x01(\v2\x15.twinsurge.lease.LeapR\x04leap\"\xd5\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x03R\x06closed\x12\x1f\n" +
 	"\vtwin_closed\x18\x02 \x01(\x03R\n" +
@@ -4135,33 +4146,34 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	19, // 45: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
 	46, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
 	47, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	12, // 48: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	35, // 49: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	52, // 50: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	37, // 51: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	39, // 52: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	49, // 53: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	10, // 54: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 55: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	41, // 56: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	5,  // 57: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
-	6,  // 58: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	26, // 59: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	26, // 60: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
-	25, // 61: twinsurge.shard.Order.take_back:type_name -> twinsurge.shard.TakeBack
-	53, // 62: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	54, // 63: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	55, // 64: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	12, // 65: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
-	45, // 66: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
-	31, // 67: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
-	39, // 68: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
-	25, // 69: twinsurge.shard.Handover.order:type_name -> twinsurge.shard.TakeBack
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	41, // 48: twinsurge.shard.Knock.leap:type_name -> twinsurge.lease.Leap
+	12, // 49: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	35, // 50: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	52, // 51: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	37, // 52: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	39, // 53: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	49, // 54: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 55: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 56: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	41, // 57: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 58: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 59: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	26, // 60: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	26, // 61: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
+	25, // 62: twinsurge.shard.Order.take_back:type_name -> twinsurge.shard.TakeBack
+	53, // 63: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	54, // 64: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	55, // 65: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	12, // 66: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
+	45, // 67: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
+	31, // 68: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
+	39, // 69: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
+	25, // 70: twinsurge.shard.Handover.order:type_name -> twinsurge.shard.TakeBack
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
