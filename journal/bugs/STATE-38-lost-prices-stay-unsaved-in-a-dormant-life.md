@@ -25,7 +25,7 @@ To call them `partial` would have had clients wait for what never comes.
 
 **A move now waits** (`planner/ranges.go`), since a rebuild recalls prices from listed replicas alone. At first it waited only if none but outgoing replicas reported that they had strayed.
 That still dropped one that was down, had yet to learn of the override, had been cleared, or stood beside another that strayed less far.
-So it keeps any that has strayed, and all of them while the range's log is dormant or either region lacks prices. The cost is that the removal of a running node waits as long. A node that is down can still be removed.
+So it keeps any that has strayed, and all of them while the range's log is dormant or lacks prices. The cost is that the removal of a running node waits as long. A node that is down can still be removed.
 `TestAMoveKeepsTheLastReplicaThatHasReadLostEntries` shows it in the planner alone, and three of its cases fail under the first rule.
 
 **Open** is the restart. That needs each step on a range's disk before it is given out, which was not built. It would put a second sync before every price, and the same loss would follow if that disk were abandoned too.

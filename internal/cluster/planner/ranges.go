@@ -91,7 +91,7 @@ func (r *round) dropsLostPrices(i int, outgoing []string) bool {
 		return false
 	}
 	log := r.leaders()[event.Range(i).LeaseShard(r.cfg.Shards)]
-	unmended := log.GetDormant() != "" || len(log.GetLackingPrices())+len(log.GetForgetful()) > 0
+	unmended := log.GetDormant() != "" || slices.Contains(slices.Concat(log.GetLackingPrices(), log.GetForgetful()), r.cfg.Region.String())
 	return slices.ContainsFunc(outgoing, func(name string) bool {
 		return unmended && !r.givenUp(name) || r.copyOn(name, i).GetStrayedMs() != 0
 	})

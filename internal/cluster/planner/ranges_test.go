@@ -19,6 +19,8 @@ func TestAMoveKeepsTheLastReplicaThatHasReadLostEntries(t *testing.T) {
 		{map[string]int64{"b": 5, "d": 5}, &apiv1.ShardStatus{Role: leader}, true},
 		{nil, &apiv1.ShardStatus{Role: leader, Dormant: apiv1.DormantSettling}, true},
 		{nil, &apiv1.ShardStatus{Role: leader, LackingPrices: []string{"east"}}, true},
+		{nil, &apiv1.ShardStatus{Role: leader, Forgetful: []string{"east"}}, true},
+		{nil, &apiv1.ShardStatus{Role: leader, Forgetful: []string{"west"}, LackingPrices: []string{"west"}}, false},
 	} {
 		pl := New(Config{Shards: 1, Ranges: 1}, 0)
 		for _, name := range []string{"a", "b", "c", "d"} {
