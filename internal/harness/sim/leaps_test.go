@@ -161,7 +161,7 @@ func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 1, func(s *shape) { idleRegions(s); growable(s) }, whileALeapIsDisputed(happen))
+			scenario(t, 1, func(s *shape) { growable(s); s.sendEvery = 1000 * time.Hour }, whileALeapIsDisputed(happen))
 		})
 	}
 }
