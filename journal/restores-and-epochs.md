@@ -58,6 +58,20 @@ On real processes, on a crowded machine, each of three power cuts of both region
 `chaos --faults blackout,region_loss,takeover,abandon` with seed 1303 failed once as `stuck`, in its first round and so before any pacing, while the machine stalled and logs kept losing their leaders. A second run passed five rounds.
 With a witness, seed 1302 had one watermark of 2.3 s in calm, also before its blackout. Neither failure was traced further.
 
+### Which waits are needed
+
+After a restart of both regions the terms stand at the clock, since the disks may be old. A price under a higher term would lie above the next start of those disks. So a stride takes its length in seconds, and only a shorter stride waits less.
+
+| wait | outcome |
+|---|---|
+| For the floors of earlier lone restarts, 32 s each | [Removed](bugs/ORD-1801-lone-restarts-outrun-the-clock.md) where no zone follows the floor. |
+| A takeover, 17 s | Kept. It must beat the terms in the twin's table, priced or not, and stored entries replay with that stride. |
+| A rebuild, 35 s | Kept. It cures a region that ran ahead, whose terms no right clock has passed. |
+| A lone restart with a witness: 32 s for the stride, after up to 12 for the witness's takeover | Kept. A stride of 13 would save 19 s, but then only a right clock clears a forced takeover in lost entries. Not built. |
+| The same: 11 s of room | Kept. Order doesn't need it, but the witness's next takeover would [stop the survivor's prices](bugs/ORD-603-one-regions-restart-stops-the-others-prices.md), and miss its 10 s. |
+
+In that minute a region with a witness therefore misses the 15 s in which it should be back. Without pacing, epochs went back for good under right clocks, which is worse.
+
 ## The operator's clock
 
 Two restores from one backup, or two resumes of one copy, differ only in something outside the disks.

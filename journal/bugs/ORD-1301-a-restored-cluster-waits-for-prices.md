@@ -3,7 +3,7 @@
 **Open** for an idle cluster on several machines, and fixed for restarts that come often. The check of the [pacing of epochs](../restores-and-epochs.md) found it. 263c8dce had neither wait, and took epochs back instead.
 
 **Restarts.** Each added 32 terms, and the clock pays for one a second, so 20 in 90 s cost 9 minutes. Such a restart now [takes the clock's term and no stride](../restores-and-epochs.md#every-cluster-is-paced).
-`TestASecondRestorePassesTheEpochsOfQuickRestarts` allows 3 s for all twenty, and fails without the fix. It costs this: old disks under clocks that are slow by less than a minute no longer have a stride to spare.
+`TestASecondRestorePassesTheEpochsOfQuickRestarts` allows 3 s for all twenty, and fails without the fix. It costs this: old disks no longer have a stride to spare if both regions' clocks are slow. [One region's](ORD-1551-a-right-twin-admits-at-a-lower-epoch.md) do no harm.
 
 **The idle cluster** gives no price until an event bears the present time, or it has run for as long as it was down. On loopback it doesn't wait.
 

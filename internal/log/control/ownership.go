@@ -38,6 +38,7 @@ type Standing struct {
 	Linked   bool         // entries are being shipped
 	Acked    event.Millis // how far the twin has merged this log
 	Received event.Millis // how far the twin's log has come in
+	Latest   event.Millis // the time by whichever region's clocks are later
 }
 
 // Ownership is one leader's leases, zones and support. It writes an entry's Ownership and Pricing, and the holders' Steps.
@@ -68,6 +69,7 @@ type Ownership struct {
 	learned    *leasepb.Zones
 	byOperator bool // the entry carries an order that lets the region publish without support
 	pending    Pending
+	latest     event.Millis // see Standing
 
 	twin     twinOwnership
 	answered bool   // the twin or the witness has sent its zones since hearing from this leader

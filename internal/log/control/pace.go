@@ -21,6 +21,9 @@ import (
 // longestLead is as far as orders and restarts take the terms past right clocks.
 const longestLead = time.Duration(2*lease.LifeStride) * zone.TermEvery
 
+// longestDispute is how far past its log's time a floor may follow a clock. A stride and two renewals on top stay within longestLead.
+const longestDispute = time.Duration(lease.LifeStride-2*lease.RenewalSpread) * zone.TermEvery
+
 // paidFor returns the term at which disks of any age would begin at a time, in the band of another term.
 func paidFor(band zone.Term, now event.Millis) zone.Term {
 	if band.Restored() {
@@ -71,9 +74,19 @@ func (o *Ownership) early(term zone.Term) bool {
 }
 
 // LifeIsEarly reports whether a new life's terms would stop the prices of a twin that has run throughout, now or as it next takes over.
-func (o *Ownership) LifeIsEarly(unclean bool) bool {
-	zonesFollow := o.config.HasWitness || unclean || o.mustRenew() || o.leases.MustRenew()
-	return zonesFollow && !o.twin.outage && o.early(o.nextFloor(0)+lease.BorrowRoom)
+//
+// Where no log has run throughout, it reports whether the log trails latest, the later of the regions' clocks, by more than a floor may follow.
+// If that clock is right, a lower floor may lie below lost epochs. If it is wrong, no old disks would pass its floor.
+func (o *Ownership) LifeIsEarly(latest event.Millis, unclean bool) bool {
+	if o.twin.outage {
+		return latest-o.Tip.Closed() > ledger.Millis(longestDispute)
+	}
+	return o.zonesFollow(unclean) && o.early(o.nextFloor(0)+lease.BorrowRoom)
+}
+
+// zonesFollow reports whether zone terms may rise to a new life's floor with no operator's order.
+func (o *Ownership) zonesFollow(unclean bool) bool {
+	return o.config.HasWitness || unclean || o.mustRenew() || o.leases.MustRenew()
 }
 
 // orderIsEarly reports whether a takeover or a rebuild would stop the prices of this region's own zones.
@@ -100,9 +113,10 @@ func (o *Ownership) unpaced() bool { return o.leases.Unpaced() || o.twin.last.Ge
 
 // floorAfterOutage returns a new life's floor where no log has run throughout. While the rule holds, the clock has passed every
 // term that was priced, also in entries that are lost. So no stride is needed, and restarts use no more terms than they take seconds.
+// That takes a right clock, and commit time keeps to the slower region's. So the floor goes by the later one, and prices wait until the log is there.
 func (o *Ownership) floorAfterOutage(e *shardpb.Entry, unclean bool) zone.Term {
 	now, known := event.Millis(e.Closed), o.ceiling()
-	floor := o.clockTerm(e, 0)
+	floor := o.clockTerm(min(max(now, o.latest), now+ledger.Millis(longestDispute)), 0)
 	if unclean || o.unpaced() || !ticks(known, now) || lead(known, now) > longestLead {
 		return max(floor, o.nextFloor(0))
 	}
@@ -113,8 +127,8 @@ func (o *Ownership) floorAfterOutage(e *shardpb.Entry, unclean bool) zone.Term {
 }
 
 // clockTerm returns the least term from which a stride is counted, where no log has run throughout and the disks may be old.
-func (o *Ownership) clockTerm(e *shardpb.Entry, stride zone.Term) zone.Term {
-	return max(paidFor(o.leases.Top(), event.Millis(e.Closed)), stride) - stride
+func (o *Ownership) clockTerm(now event.Millis, stride zone.Term) zone.Term {
+	return max(paidFor(o.leases.Top(), now), stride) - stride
 }
 
 // keepPace follows the twin's carried terms, and brings the rule back once the clock has caught up.

@@ -111,6 +111,7 @@ func (o *Ownership) keepTerms(e *shardpb.Entry, s Standing) {
 	if o.leases.AwaitsLevel() && o.level(s) {
 		o.change().Level = true
 	}
+	o.latest = s.Latest
 	o.keepPace(e)
 }
 
@@ -128,6 +129,9 @@ func (o *Ownership) nextFloor(after zone.Term) zone.Term {
 func (o *Ownership) NewLifeFloor(e *shardpb.Entry, unclean bool) uint32 {
 	if o.twin.outage {
 		return uint32(o.floorAfterOutage(e, unclean))
+	}
+	if !o.zonesFollow(unclean) && !o.unpaced() && lead(o.nextFloor(0)+lease.LifeStride+lease.RenewalSpread, o.Tip.Closed()) > 0 {
+		return uint32(o.ceiling() + 1) // it only orders lives, and a takeover or a rebuild would wait for its stride
 	}
 	return uint32(o.nextFloor(0))
 }
@@ -179,7 +183,7 @@ func (o *Ownership) TakeOver(e *shardpb.Entry, order *shardpb.Order, s Standing)
 	change.After = max(change.After, uint32(o.carried(e, order)))
 	o.leases.CallOffMoves(change, event.Millis(e.Closed))
 	if o.afterOutage(s) && !o.repeats(order) {
-		change.After = max(change.After, uint32(o.clockTerm(e, lease.TakeoverStride)))
+		change.After = max(change.After, uint32(o.clockTerm(event.Millis(e.Closed), lease.TakeoverStride)))
 	}
 	if order.Guard != nil && !order.Guard.Begun {
 		change.Ordered = &leasepb.Takeover{Guard: order.Guard, AfterTerm: order.AfterTerm, WitnessStopped: order.WitnessStopped}

@@ -28,7 +28,8 @@ func (l *leader) delay() ledger.Delay {
 }
 
 func (l *leader) standing() control.Standing {
-	return control.Standing{Dormant: l.recovery.Dormant(), Muted: !l.unmuted, Linked: l.linked(), Acked: l.shipper.Acked(), Received: l.merger.Received()}
+	return control.Standing{Dormant: l.recovery.Dormant(), Muted: !l.unmuted, Linked: l.linked(), Acked: l.shipper.Acked(), Received: l.merger.Received(),
+		Latest: l.latestTime()}
 }
 
 func (l *leader) elections() ledger.Elections {
@@ -38,12 +39,18 @@ func (l *leader) elections() ledger.Elections {
 
 func (l *leader) recoveryInputs() recovery.Inputs {
 	return recovery.Inputs{Voters: l.group.VoterNodes(), LifeSeenAt: max(l.lifeSeenAt, l.since), Now: l.timeForTwin(), Received: l.merger.Received(),
-		SilentVoters: l.group.SilentVoters(), Early: l.recovery.Dormant() && l.ownership.LifeIsEarly(l.tip.Recovery().GetOverridden())}
+		SilentVoters: l.group.SilentVoters(), Early: l.recovery.Dormant() && l.ownership.LifeIsEarly(l.latestTime(), l.tip.Recovery().GetOverridden())}
 }
 
 func (l *leader) backlog() recovery.Backlog {
 	return recovery.Backlog{Waiting: l.ingest.WaitingBytes() > 0, RegisterDigest: l.registrar.Digest(),
 		Linked: l.linked(), TwinMerges: l.twinMerges(), Acked: l.shipper.Acked(), Received: l.merger.Received()}
+}
+
+// latestTime returns the time by whichever region's clocks are later.
+func (l *leader) latestTime() event.Millis {
+	twin, _ := l.twinTime()
+	return max(l.ownTime(), twin)
 }
 
 // timeForTwin returns the time that a new life of the twin must pass. A log that ran ahead of the clocks doesn't pass that on.
