@@ -61,7 +61,9 @@ func TestABufferOfEventsForARefusedCellHoldsUpNoOthers(t *testing.T) {
 	if err := send(ctx, "a", refused, buffer); err != nil {
 		t.Fatal(err)
 	}
-	if err := send(ctx, "b", usual, 1); err != nil || f.stored() != 1 {
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if err := send(soon, "b", usual, 1); err != nil || f.stored() != 1 {
 		t.Errorf("an event for a known cell is not taken: %v", err)
 	}
 	returned := make(chan error, 1)

@@ -220,8 +220,8 @@ func (r *run) retry(b *batch, n *server) {
 func (r *run) acknowledged(b *batch, send *audit.Send, ack shard.Ack, by *server) {
 	r.Note("%s acknowledges %s %d+%d: %+v", by.Name, b.Source, b.FirstSeq, b.Count, ack)
 	send.Ack(ack.Commit, r.Now())
-	if ack.Duplicates > 0 {
-		send.FoundDuplicates()
+	if ack.Accepted == 0 {
+		send.FoundDuplicates(r.Elapsed())
 	}
 	r.Reached["event accepted"] += ack.Accepted
 	if int(event.ShardOf(b.Source, b.FirstSeq, r.shape.cluster.Shards)) >= r.shape.cluster.Shards {

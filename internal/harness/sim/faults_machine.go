@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -30,8 +31,18 @@ func (g *region) endOutageLate(release func()) {
 	r.After(d, release)
 }
 
-// stoppedByOutage reports whether a log has no leader while stayDown is still in force.
-func (g *region) stoppedByOutage() bool { return g.run.Elapsed() < g.outageUntil && !g.led() }
+// stoppedByOutage reports whether a log has no leader while stayDown is still in force, and no majority of some log's voters runs.
+func (g *region) stoppedByOutage() bool {
+	if g.run.Elapsed() >= g.outageUntil || g.plan == nil || g.led() {
+		return false
+	}
+	lacksMajority := func(names []string) bool {
+		down := slices.DeleteFunc(g.servers(names), (*server).Running)
+		return len(down) > 0 && 2*len(down) >= len(names)
+	}
+	return slices.ContainsFunc(g.plan.Shards, func(s plan.Shard) bool { return lacksMajority(s.Nodes) }) ||
+		slices.ContainsFunc(g.shards(), func(s *apiv1.ShardStatus) bool { return lacksMajority(s.Voters) })
+}
 
 // noteLeftBehind counts the nodes that a log is trimmed past while they are down and not replaced, and their returns.
 func (g *region) noteLeftBehind() {

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -22,13 +21,7 @@ func TestARegionIsNotHealthyOnceItsLeasesHaveRunOut(t *testing.T) {
 			return // the holder leads the log, so its renewals cross no network
 		}
 		ranOut = true
-		for _, n := range east.nodes { // health's TestProblems goes on from such reports
-			for _, c := range n.RangeStatus() {
-				if c.State == "serving" && !c.OnStandby {
-					r.fail(fmt.Errorf("status takes %s for a publisher", n.Name))
-				}
-			}
-		}
+		east.expectProblem("no node holds the lease")
 	})
 	if !ranOut {
 		t.Error("the lease ran out under no seed")

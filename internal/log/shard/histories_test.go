@@ -382,6 +382,10 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 		w.wipe(west)
 		w.refill(west)
 	})
+	w.wantLaterHistory(a, "c")
+	w.Run(10 * time.Second)
+	w.kill(c) // so that only its disk counts
+	w.start(c)
 	if w.Run(10 * time.Second); !c.holds(span("s", 0, 10)) {
 		t.Fatal("the replica has given up its log, with no word from an operator")
 	}
@@ -389,6 +393,10 @@ func TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed(t *testing.T) 
 	w.Tell(c.addr, &shardpb.Order{What: &shardpb.Order_TakeBack{TakeBack: &shardpb.TakeBack{Id: 1}}})
 	if w.Run(5 * time.Second); !a.holds(span("s", 0, 10)) {
 		t.Error("the running log doesn't take the events back")
+	}
+	w.wantSalvaged(east, 10)
+	if got := w.recount(west, w.leader(west).history.Extent().Trimmed); len(got) != 10 {
+		t.Errorf("the west counts %v", got)
 	}
 }
 

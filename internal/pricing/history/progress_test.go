@@ -72,10 +72,15 @@ func TestACursorStaysShortAndExactThroughManyHolders(t *testing.T) {
 }
 
 func TestAReaderGetsThePricesThatReturnBehindManyHolders(t *testing.T) {
+	readBehindHolders(t, maxPlaces+1, 1)
+	readBehindHolders(t, maxPlaces+5, 3)
+}
+
+func readBehindHolders(t *testing.T, holders, termsApart int) {
 	begin := func() *rig { return newRig(t, 1, 3_600_000, 0).publish(1, 10) }
 	lost, g := begin().publish(1, 25).View(), begin()
-	for n := range maxPlaces + 5 {
-		g.publish(uint64(7000+3*n), event.Millis(60+n))
+	for n := range holders {
+		g.publish(uint64(7000+termsApart*n), event.Millis(60+n))
 	}
 	cursor, _, err := readOn(rebuilt(g.View(), 100), "", 1000)
 	g.must(err)

@@ -69,9 +69,9 @@ type Send struct {
 	unnoticed bool
 	// ahead says that wrong clocks gave the commit time. Only then may it lie past the end of an open-ended gap.
 	ahead bool
-	// duplicates says that the region had some of the facts already, perhaps from its twin, to which it doesn't ship those.
-	duplicates bool
-	lostAt     time.Duration // like voidAt, even if the twin's watermark had passed it
+	// duplicateAt is when the region said that it had all the facts already, or 0. It ships none of those to its twin.
+	duplicateAt time.Duration
+	lostAt      time.Duration // like voidAt, even if the twin's watermark had passed it
 }
 
 // Read is one answer.
@@ -119,8 +119,8 @@ func (s *Send) Ack(commit, now event.Millis) {
 	s.ahead = commit > now+clocksWithin
 }
 
-// FoundDuplicates records that the acknowledgement counted some.
-func (s *Send) FoundDuplicates() { s.duplicates = true }
+// FoundDuplicates records that the acknowledgement accepted nothing.
+func (s *Send) FoundDuplicates(at time.Duration) { s.duplicateAt = at }
 
 // Refuse records a promise that this attempt stored nothing.
 func (s *Send) Refuse() { s.refused = true }
@@ -268,8 +268,8 @@ func (l *Ledger) excuses(r *Read, f *Fact, s *Send) bool {
 	}
 	// A region that has lost a duplicate of its twin's event owes it again as soon as it has merged the twin that far.
 	unmerged := r.Region == s.region && r.Watermarks[s.region.Twin()] < s.commit+2*clocksWithin
-	toTwin := func(other *Send) bool { return other.region != s.region && other.at <= s.lostAt && !other.refused }
-	return r.At >= s.lostAt && s.duplicates && unmerged && slices.ContainsFunc(f.sends, toTwin) && l.Excuses.Grant("duplicate_in_gap", l.inGap(r, s))
+	toTwin := func(other *Send) bool { return other.region != s.region && other.at < s.duplicateAt && !other.refused }
+	return r.At >= s.lostAt && unmerged && slices.ContainsFunc(f.sends, toTwin) && l.Excuses.Grant("duplicate_in_gap", l.inGap(r, s))
 }
 
 func (l *Ledger) inGap(r *Read, s *Send) bool {
