@@ -90,17 +90,22 @@ func largestPolicy(signals []string, product string) *apiv1.PutPolicyRequest {
 	return put
 }
 
+// startWithTheMostProducts leaves room for declareTheMost's.
+func startWithTheMostProducts(t *testing.T) *cluster {
+	var founding []string
+	for i := range 62 {
+		founding = append(founding, fmt.Sprintf("%032d", i))
+	}
+	return startCluster(t, "--ranges", "1", "--shards", "1", "--products", strings.Join(founding, ",")) // so that one step has every cell
+}
+
 func TestEveryLimitAtItsMaximumOutlastsARestartAScanAndAnExport(t *testing.T) {
 	long(t)
 	if racing() {
 		t.Skip("pages of this size take minutes under the race detector")
 	}
 	t.Parallel()
-	var founding []string
-	for i := range 62 {
-		founding = append(founding, fmt.Sprintf("%032d", i))
-	}
-	c := startCluster(t, "--ranges", "1", "--shards", "1", "--products", strings.Join(founding, ",")) // so that one step has every cell
+	c := startWithTheMostProducts(t)
 	api := dialGRPC(c.any(east))
 	signals, product := declareTheMost(t, api)
 	priced := zoneCells(1500) // more than fit in a page, with those inputs

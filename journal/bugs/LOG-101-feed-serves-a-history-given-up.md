@@ -4,6 +4,8 @@
 
 It is [PROM-30](PROM-30-the-feed-keeps-entries-of-a-lost-history.md), which has the cause, the fix, the tests and a survey of what is keyed by commit time. The script that showed it holds with that fix.
 
+**Cost.** It needed no change beyond PROM-30's, whose cost was not measured.
+
 ## The rest of the log's tables and listings
 
 | what | keyed by | when the history changes | has entries in flight? |

@@ -8,6 +8,6 @@
 
 **Fix.** A leader takes only a log of its own pairing, or one that was kept for it at a rebuild.
 
-**Cost.** [LOG-18](LOG-18-disks-away-past-the-age-limit.md) stays open for such disks.
+**Cost.** The events of such disks need [`region take-back`](LOG-18-disks-away-past-the-age-limit.md).
 
 **Test.** `TestAnOperatorCanAcceptStrayedCopies` in the simulator.

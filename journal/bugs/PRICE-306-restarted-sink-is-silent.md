@@ -10,4 +10,4 @@
 
 **Cost.** As PRICE-301.
 
-**Test.** `TestASinkResumesOnlyIfItsTopicReachesTheBookmark` has the rule. No test times a start.
+**Test.** `TestARestartBlamesRetentionOnlyIfThatHasRemovedMore` has the rule. No test times a start.

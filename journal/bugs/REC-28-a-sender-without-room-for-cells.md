@@ -12,4 +12,4 @@
 
 **Test.** `TestABufferOfEventsForARefusedCellHoldsUpNoOthers` in client, which fails without the fix.
 
-**Also seen.** In that run, and at 49e901c7, the east refused new cells a second after a domain was lost. That was not traced, and has no test.
+**Also seen.** In that run, and at 49e901c7, the east refused new cells a second after a domain was lost. That is [LOG-1702](LOG-1702-a-new-leader-takes-known-cells-for-new.md).

@@ -17,7 +17,7 @@ So an override that undoes a dormant one no longer needs a rebuild either.
 **Cost.** Checkpoints age while a log is dormant, so the removal of a running node may wait, and the region's other logs are trimmed late.
 The fix also kept prices that the log had lost in memory alone: see [STATE-38](STATE-38-lost-prices-stay-unsaved-in-a-dormant-life.md).
 
-**What is left.** A node whose unsaved events pass a third of their limit saves all the same, and so does any node after `region resume`. If that life is then replaced, status asks for a rebuild.
+**What is left.** A node whose unsaved events pass a third of their limit saves all the same, and so does any node after `region resume`. If that life is then replaced, status asks for a rebuild: [STATE-1701](STATE-1701-a-saved-dormant-life-needs-a-rebuild.md).
 
 **Tests.** `TestALifeThatWasNeverAdmittedCostsNoRangeItsCheckpoints` and `TestARangeThatMissedPricesInADormantLifeReadsThemAfterAll` in internal/harness/sim,
 and `TestARangeThatFollowsADormantLogIsSavedOnlyForWantOfMemory` in internal/state/replica.
