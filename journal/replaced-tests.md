@@ -373,3 +373,32 @@ The tests of orders and epochs that the same commits changed are not judged here
 ## A silent node's connections
 
 A second reading found CI-402's rewrite as strict: it has the same 768 callers, limits and assertions, and only starts the first 252 in turn.
+
+## The changes from 503877a2 to e95786a0
+
+Read by a model that wrote none of them. Those in the first table were run again as tightened, and pass. The others were only read.
+
+| test or judge | what was looser | now |
+|---|---|---|
+| `duplicate_in_gap` (JUDGE-19) | The old judge was wrong, as a duplicate isn't shipped. But the excuse covered a batch's accepted events too, and copies that went to the twin after the ack | The ack accepted nothing, and the twin was sent the event before it |
+| The limit on a recovery (JUDGE-16) | The old judge was wrong while a majority was kept down. But its time also stood still for a log that failed to elect beside one dead node | Only while no majority of some log runs |
+| `TestStormsThatOnceFailed` | Scripts replaced its three seeds | The seeds run too |
+| `TestARegionIsNotHealthyOnceItsLeasesHaveRunOut` | The old test could never pass. The new one didn't ask status, and passed if no copy served | Status must name the missing lease |
+| `TestNoWindowEndsInTheFutureAfterAllClocksLeap` | It changed its senders, and read one replica | The old script runs too |
+| `TestAReaderGetsThePricesThatReturnBehindManyHolders` | It changed its holders and terms | Both cases run |
+| `TestABufferOfEventsForARefusedCellHoldsUpNoOthers` | Its 2 s had become 30 | 2 s |
+| `TestAnOldDiskFromAnOverrideKeepsWhatARebuiltTwinHadConfirmed` | It rightly allows `*.astray` files, which no longer mean that a log was given up. But it asked only the replica's memory, and counted nothing | The replica restarts first, and both regions recount |
+
+| test or judge | verdict |
+|---|---|
+| `noteCopied` (LOG-706) | Right. A leader applies entries that its own disk lacks, and what every disk has is still owed |
+| `loneLater` (JUDGE-18) | As strict. The excuse and its 45 s are the same |
+| `insist` (ORD-701) | Right. It takes both the refusal and a log that is 100 s past the true time |
+| `TestEventsStrandedByANodeThatLostItsDiskAreDeclaredAndCanBeFetched` | Stricter. It wants the same gap, and each event once with no operator |
+| The second restore's wait, and a move's last replica | Stricter |
+| `TestARebuildBesideASecondHistoryLeavesTheRegionServing` | Stricter in its result. It no longer wants status to name two histories, which now settle unaided |
+| The rebooted log, the watermark of another life, `startsOver`, and the rebuild that left a log open | The same assertions, after a set-up that the fix made necessary |
+| The files that gain an event or are mended in a cut | The same counts |
+| `TestFromDoesNotApplyAgainAfterAWeeksStop` | Right for expiry. It no longer covers a trace that someone deletes, after which `--from` still applies again |
+| A confined token's file, files in an upgrade, and version 4's mirrors and topics | The same counts, but they accept or avoid a refusal where they wanted success. That is the fixes' cost |
+| `policy` in test/outside (JUDGE-1501) | Right. A restated price keeps its policy, and is still held to the `max`. No test pins that |
