@@ -10,4 +10,4 @@
 
 **Test.** `TestOnSlowCoresARangePricesManyCellsByTheLargestTarget` is marked, and waits a minute. It goes by the clock, so CI skips it:
 
-    TWINSURGE_LOADS=1 go test -race ./test -run TestOnSlowCores -v
+    TWINSURGE_LOADS=1 go test -race ./test -run OnSlowCores -v

@@ -37,7 +37,7 @@ func (g *region) stoppedByOutage() bool {
 		return false
 	}
 	lacksMajority := func(names []string) bool {
-		down := slices.DeleteFunc(g.servers(names), (*server).Running)
+		down := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return g.find(name).Running() })
 		return len(down) > 0 && 2*len(down) >= len(names)
 	}
 	return slices.ContainsFunc(g.plan.Shards, func(s plan.Shard) bool { return lacksMajority(s.Nodes) }) ||
