@@ -15,6 +15,7 @@ var (
 	markOfBug  = regexp.MustCompile(`(?:Bug|ByChance)\(\w+(?:\.t)?, "([A-Z]+-\d+)"`)
 	fileOfBug  = regexp.MustCompile(`journal/bugs/([A-Z]+-\d+)-[\w-]+\.md`)
 	nameOfTest = regexp.MustCompile(`\bTest[A-Z]\w+`)
+	idOfBug    = regexp.MustCompile(`[A-Z]+-\d+`)
 )
 
 func TestOpenBugsAreListed(t *testing.T) {
@@ -33,6 +34,7 @@ func TestOpenBugsAreListed(t *testing.T) {
 	}
 	scripts, _ := fs.Glob(repository, "test/openbugs/*/[A-Z]*-[0-9]*")
 	for _, script := range scripts {
+		marked[idOfBug.FindString(script)] = true // by TestOpenBugs
 		if !strings.Contains(issues, script) {
 			t.Errorf("docs/known-issues.md has no link to %s", script)
 		}
