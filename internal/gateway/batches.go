@@ -11,7 +11,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
-	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
@@ -48,8 +47,8 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
-	if req.Count == 0 && req.Page == 0 {
-		if excluded, err := stored.AnnouncesExcluded(ctx, reservations{g}, req.Source); err != nil {
+	if req.Count == 0 && req.Page == 0 && g.AnnouncesExcluded != nil {
+		if excluded, err := g.AnnouncesExcluded(ctx, Reservations{g}, req.Source); err != nil {
 			return nil, err
 		} else if excluded {
 			return nil, errOldConnector
@@ -66,12 +65,12 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 var errOldConnector = refusal.New(refusal.Invalid, "upgrade this Kafka source: it is of version 4, which can't tell whether its topic has copies "+
 	"of records that later connectors have named otherwise, and would count those twice")
 
-// reservations reads senders' claims, whatever the caller's token admits.
-type reservations struct{ *Gateway }
+// Reservations reads senders' claims, whatever the caller's token admits.
+type Reservations struct{ *Gateway }
 
-func (r reservations) Shards() int { return r.Cluster.Shards }
+func (r Reservations) Shards() int { return r.Cluster.Shards }
 
-func (r reservations) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
+func (r Reservations) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
 	return r.askForBatches(ctx, &apiv1.ListBatchesRequest{Source: source, Page: firstSeq >> event.PageBits, Skip: uint32(firstSeq % (1 << event.PageBits)), Count: uint32(count)})
 }
 
