@@ -60,8 +60,6 @@ type Config struct {
 	GatherReads time.Duration
 	// MaxBufferedEvents bounds the events that wait for an answer. At the
 	// bound, sending blocks. The default is 2,097,152.
-	// While some wait for the cluster to have room for their cells, a batch that
-	// doesn't fit is sent all the same, and its call blocks until it is answered or fits.
 	MaxBufferedEvents int
 	// RememberedCells bounds the cells whose last multiplier version is kept.
 	// Beyond it order still holds, but a watch costs reads. The default is 1,048,576.

@@ -134,9 +134,6 @@ func (c *Client) settle(pieces []piece, acks []Ack, err error) {
 	c.dispatch(l)
 	l.mu.Unlock()
 	for i, p := range pieces {
-		if p.deferred {
-			c.deferred.count(-1)
-		}
 		if err != nil {
 			p.settle(Ack{}, err)
 		} else {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -21,31 +20,6 @@ type deferred struct {
 	mu     sync.Mutex
 	pieces []piece
 	weight int
-
-	unsettled int             // pieces, including those that are being sent again
-	none      context.Context // ends with the first of them
-	end       context.CancelFunc
-}
-
-// whileNone returns a context that ends as soon as any event is deferred.
-func (d *deferred) whileNone() context.Context {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.none == nil || d.none.Err() != nil {
-		d.none, d.end = context.WithCancel(context.Background())
-	}
-	if d.unsettled > 0 {
-		d.end()
-	}
-	return d.none
-}
-
-func (d *deferred) count(pieces int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.unsettled += pieces; d.unsettled > 0 && d.end != nil {
-		d.end()
-	}
 }
 
 // refusedCells returns the new cells that a refusal lists, if it is of that kind.
@@ -90,7 +64,6 @@ func (c *Client) deferNewCells(pieces []piece, err error) bool {
 	for _, run := range slices.Concat(known, refused) {
 		run.expect([]piece{run}, nil)
 	}
-	c.deferred.count(len(refused))
 	c.enqueueAll(known)
 	c.sendLater(refused)
 	c.settle(pieces, make([]Ack, len(pieces)), nil)

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -46,41 +45,5 @@ func TestEventsForARefusedCellHoldUpNoOthers(t *testing.T) {
 		if got := f.events[identity{"a", seq}]; got != events[seq%size] {
 			t.Fatalf("seq %d is %+v", seq, got)
 		}
-	}
-}
-
-// REC-28.
-func TestABufferOfEventsForARefusedCellHoldsUpNoOthers(t *testing.T) {
-	const buffer, usual, refused = 1000, 0x892a100d2c3ffff, 0x892a100d67bffff
-	ctx, f, c := dial(t, client.Config{MaxBufferedEvents: buffer})
-	f.newCell.Store(refused)
-	send := func(ctx context.Context, source string, cell client.Cell, n int) error {
-		e := client.Event{Time: client.Millis(time.Now().UnixMilli()), Cell: cell, Kind: event.RideRequest, Actor: 1}
-		return c.SendAsync(ctx, client.Batch{Source: source, Events: slices.Repeat([]client.Event{e}, n)}, func(client.Ack, error) {})
-	}
-	if err := send(ctx, "a", refused, buffer); err != nil {
-		t.Fatal(err)
-	}
-	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	if err := send(soon, "b", usual, 1); err != nil || f.stored() != 1 {
-		t.Errorf("an event for a known cell is not taken: %v", err)
-	}
-	returned := make(chan error, 1)
-	go func() { returned <- send(ctx, "c", refused, buffer) }()
-	select {
-	case err := <-returned:
-		t.Fatalf("refused events were taken beyond the buffer: %v", err)
-	case <-time.After(300 * time.Millisecond):
-	}
-	if err := send(ctx, "d", usual, buffer); err != nil || f.stored() != 1+buffer {
-		t.Errorf("beside a sender that waits, %d events are stored: %v", f.stored(), err)
-	}
-	f.newCell.Store(0)
-	for f.stored() < 1+3*buffer && ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if err := <-returned; err != nil || f.stored() != 1+3*buffer {
-		t.Errorf("with room for the cell, %d events are stored: %v", f.stored(), err)
 	}
 }

@@ -87,21 +87,10 @@ func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, e
 		return err
 	}
 	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
-	held, err := c.reserve(ctx, weight)
-	if err != nil {
+	if err := c.reserve(ctx, weight); err != nil {
 		return err
 	}
-	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: held}
-	if held == 0 { // it goes without room, and its sender waits in its place
-		pending, settled := c.bound(ctx)
-		defer settled()
-		d.done = func(ack Ack, err error) { settled(); done(ack, err) }
-		defer func() {
-			if c.room.Acquire(pending, weight) == nil {
-				d.hold(weight)
-			}
-		}()
-	}
+	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
 	// The nodes of version 3 give no cluster's name, and refuse these as unknown fields.
 	if (b.DigestEach || b.NeverReused) && c.ClusterName() != "" {
 		d.digestEach = new(b.DigestEach)
@@ -150,25 +139,19 @@ func checkEvents(events []Event, grid event.Grid) error {
 	return nil
 }
 
-// reserve waits for room in the buffer, and returns how much it has taken. It takes none
-// rather than wait behind deferred events, which may keep theirs for as long as a window.
-func (c *Client) reserve(ctx context.Context, events int64) (int64, error) {
+func (c *Client) reserve(ctx context.Context, events int64) error {
 	if c.life.Err() != nil {
-		return 0, ErrClosed
+		return ErrClosed
 	}
 	if c.room.TryAcquire(events) {
-		return events, nil
+		return nil
 	}
-	waiting, cancel := c.bound(ctx)
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.deferred.whileNone(), cancel)()
-	switch began := time.Now(); {
-	case c.room.Acquire(waiting, events) == nil:
-		return events, nil
-	case ctx.Err() != nil || c.life.Err() != nil:
-		return 0, c.heldUp(c.whyEnded(ctx), began)
+	if began := time.Now(); c.room.Acquire(ctx, events) != nil {
+		return c.heldUp(c.whyEnded(ctx), began)
 	}
-	return 0, nil
+	return nil
 }
 
 // delivery joins the outcomes of a batch's pieces.
@@ -237,14 +220,6 @@ func (d *delivery) expect(pieces []piece, refused []*Error) {
 		d.left += p.size()
 	}
 	d.refused = append(d.refused, refused...)
-}
-
-// hold gives a delivery that began without room as much of this as it still needs.
-func (d *delivery) hold(room int64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.held = min(room, d.left)
-	d.release(room - d.held)
 }
 
 // size is about the memory that a piece takes, in events.
