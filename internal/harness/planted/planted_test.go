@@ -61,7 +61,7 @@ var scenarios = map[string]string{
 
 	"a handover's grant overlooks the last step":          "ASuccessorThatTrailsWaitsForTheLastStep",
 	"a new holder doesn't read as far as its grant":       "ASuccessorThatTrailsWaitsForTheLastStep",
-	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHoldUpNoSurgeAndHideNoCap",
+	"a relay answers from what it last heard of the caps": "RelaysOfTheCapsHideNoCap",
 
 	"a checkpoint doesn't note the step that its holder took early": "APriceFromAfterTheBackupDoesNotReturnInACheckpoint",
 

@@ -166,20 +166,30 @@ func TestRelaysOfTheCapsHoldUpNoSurgeAndHideNoCap(t *testing.T) {
 			}
 			return nil
 		})
-		for _, relay := range relays {
-			relay.Stall(actor.Reads, 1500*ms)
-			r.pass(500 * ms)
-			holder.expectSurges(cell, "with "+relay.Name+" silent")
-			r.pass(500 * ms)
-		}
-
-		holder.Stall(actor.State, 9*time.Second)
-		east.acknowledge(capOrder(1))
-		due := r.Now() + timing.Partial
-		for _, n := range east.nodes {
-			n.pauseWithClocks(5 * time.Second)
-		}
-		r.pass(3 * time.Second)
-		holder.expectOnlyPar(cell, due, 6*time.Second)
+		stallRelaysAndCap(r, east, holder, cell, relays)
 	})
+}
+
+func TestRelaysOfTheCapsHideNoCap(t *testing.T) {
+	farFromTheCaps(t, func(r *run, east *region, cell event.Cell, relays []*server) {
+		stallRelaysAndCap(r, east, east.holderOf(cell), cell, relays)
+	})
+}
+
+func stallRelaysAndCap(r *run, east *region, holder *server, cell event.Cell, relays []*server) {
+	for _, relay := range relays {
+		relay.Stall(actor.Reads, 1500*ms)
+		r.pass(500 * ms)
+		holder.expectSurges(cell, "with "+relay.Name+" silent")
+		r.pass(500 * ms)
+	}
+
+	holder.Stall(actor.State, 9*time.Second)
+	east.acknowledge(capOrder(1))
+	due := r.Now() + timing.Partial
+	for _, n := range east.nodes {
+		n.pauseWithClocks(5 * time.Second)
+	}
+	r.pass(3 * time.Second)
+	holder.expectOnlyPar(cell, due, 6*time.Second)
 }
