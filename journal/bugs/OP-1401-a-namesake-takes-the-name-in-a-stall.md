@@ -14,3 +14,5 @@
 To make every new address wait would hold up each rescheduled pod for a minute. To give the name back would put a running replica with old votes in the place of one that has acknowledged entries since. Neither was built.
 
 **Tests.** `TestANamesakeThatIsStartedAgainWaitsOutAStall` fails without the fix. `TestANamesakeThatIsFirstHeardInAStallDoesNotKeepTheName` is marked.
+
+**On real processes that fix doesn't hold**: see [OP-1951](OP-1951-a-refused-namesake-takes-the-name.md).

@@ -7,3 +7,5 @@
 **Test.** `TestABufferOfEventsForARefusedCellHoldsUpNoOthers` in client.
 
 **Also seen.** In that run, and at 49e901c7, the east refused new cells a second after a domain was lost. That is [LOG-1702](LOG-1702-a-new-leader-takes-known-cells-for-new.md).
+
+**What failed.** Commit 75bf0a88 let batches pass a buffer that refused events had filled. That [took away its bound](GATE-1952-the-go-buffer-loses-its-bound.md), and was undone.

@@ -14,3 +14,5 @@ Keeping the last inodes for the logs was not chosen: checkpoints would fail, so 
 **Cost.** Up to 32 MiB more are written in such a round.
 
 **Test.** `TestRoundsTakeFewFilesWhileInodesAreScarce`, which fails without the fix. The script on real processes now holds, with 8 files of checkpoints after 215 s.
+
+**A lead.** Files of digests use spare inodes too. With 64 logs the spares fell from 256 to 32 in 8 minutes. No run went on until they were gone.

@@ -1,0 +1,36 @@
+# Checks of version 5 from 503877a2 on
+
+All were on real processes, on one machine that was often overloaded. Each bug has [a file](../bugs/README.md).
+
+| check | found | of those, caused by the fixes that it checked |
+|---|---|---|
+| [The record against the promises](promises-twelfth.md) | OP-1001, CONN-1002 | |
+| Clients and connectors | CONN-1051, CONN-1053 to 1055, WEB-1052, GATE-1056, GATE-1057 | |
+| The operator's tools | LOG-1102 to 1104, LOG-1106, OP-1105, and a script for OP-601 that couldn't run | |
+| Fixes: a rebuild's gap, `send` in cuts, turns of the regions | CONN-1451 to 1455, OP-1456, CONN-1457 | CONN-1451 to 1453, CONN-1455 |
+| Fixes: handing over, epochs | ORD-1551, LOG-1552, LOG-1554, LOG-1555, OP-1556 | All |
+| Fixes: two histories, moves, leaps | OP-1601, LOG-1602, LOG-1603, STATE-1604 | OP-1601, STATE-1604 |
+| Fixes: connectors | CONN-1751 to 1754 | CONN-1751, CONN-1752 |
+| Fixes: stops and status | OP-1951, GATE-1952, ORD-1953 | GATE-1952 |
+
+## Seeds and scripts
+
+- At 503877a2, 2 of 12,000 fresh seeds failed (LOG-1151, LOG-1153). At b66ecc81, 2 of CI's failed (PRICE-1901, JUDGE-1902). At c425af33, 3,000 fresh ones passed.
+- Every fuzz target ran for ten minutes at 503877a2, at the lowest priority, and found nothing.
+- At bacfdcc3, 74 of the 80 scripts for the bugs of 263c8dce outside the connectors held, once each. The set-up of GATE-103, GATE-104, OP-106, ORD-101, ORD-104 and REC-33 failed. The connectors' 45 held at 25fd312d.
+
+## CI at b66ecc81
+
+It ran beside other work, at a load average of up to 800, and two steps were stopped. Besides those seeds it found a test file that didn't build under the race detector, and a circle of imports.
+The planted relay was no longer caught: its script now lost the lease to the standby in its first second, before the part that shows the bug. That script stays as it was, and a second one has only its later part.
+`chaos` with a witness saw watermarks of up to 2.6 s. Eleven tests of the coordinator, express and bench failed under the race detector, and passed under less load.
+
+## Leads that nobody has tried
+
+- An added log may never open if its twin paired with a founding that is then lost.
+- `zone move` from a region whose logs ran ahead may hang, as a takeover did (ORD-701).
+- A trial that kept listing the directories of set-aside files made `TestAnOperatorCanAcceptStrayedCopies` end with no node that could read. It may only have moved the schedule onto a bug.
+- Status names files that were moved away and put back only after `region take-back`, or a restart.
+- A sink with no bookmark, or retention during its start, may bring CONN-607 back.
+- A Kafka source of version 4 that first sent in a cut may be refused at the heal.
+- With two dead nodes, the removal of one waits until the other is removed too.
