@@ -12,6 +12,24 @@ All were on real processes, on one machine that was often overloaded. Each bug h
 | Fixes: two histories, moves, leaps | OP-1601, LOG-1602, LOG-1603, STATE-1604 | OP-1601, STATE-1604 |
 | Fixes: connectors | CONN-1751 to 1754 | CONN-1751, CONN-1752 |
 | Fixes: stops and status | OP-1951, GATE-1952, ORD-1953 | GATE-1952 |
+| Fixes of those fixes | OP-2051, LOG-2052, GATE-2053 | OP-2051, LOG-2052 |
+
+## What the fixes cost
+
+263c8dce and d35cd06b ran in turn, [as before](second-checks-of-version-5.md#what-the-fixes-cost). Every recount was right. Streams were not timed.
+
+| | way in | 263c8dce | d35cd06b |
+|---|---|---|---|
+| Thousands of events per CPU-second | Go | 237, 245, 300 | 246, 215, 240 |
+| | HTTP | 104, 102, 106 | 93, 97, 96 |
+| Ack p99, ms | Go | 58, 58, 60 | 59, 58, 59 |
+| | HTTP | 60, 60, 61 | 62, 61, 61 |
+| Read p99, ms | Go | 9, 10, 12 | 10, 9, 10 |
+| | HTTP | 10, 10, 10 | 10, 10, 10 |
+| Memory, MiB | Go | 2747, 2722, 2758 | 2695, 2667, 2695 |
+| | HTTP | 2933, 3031, 2998 | 3387, 3116, 3261 |
+| Disk, MiB | Go | 967, 976, 1034 | 940, 946, 984 |
+| | HTTP | 1117, 990, 942 | 1247, 1146, 1155 |
 
 ## Seeds and scripts
 
@@ -27,6 +45,8 @@ The planted relay was no longer caught: its script now lost the lease to the sta
 
 ## Leads that nobody has tried
 
+- **Seen once:** two of the west's three later disks returned after a restore. The restored east refused events, and status advised rebuilding it, which might drop what it had taken since.
+- Seen once: a partial watermark fell by 10.9 s, as clocks that were 60 s slow were put right after the twin's resume.
 - An added log may never open if its twin paired with a founding that is then lost.
 - `zone move` from a region whose logs ran ahead may hang, as a takeover did (ORD-701).
 - A trial that kept listing the directories of set-aside files made `TestAnOperatorCanAcceptStrayedCopies` end with no node that could read. It may only have moved the schedule onto a bug.

@@ -150,7 +150,9 @@ func (g *region) startOver() {
 // neverStartedOver reports whether status shows that an order to start over came to nothing.
 // Such a region is not healthy, and so not established again, while added logs wait for its twin's rebuild.
 func (g *region) neverStartedOver() bool {
-	emptied := func(s *apiv1.ShardStatus) bool { return s.Refilled || s.Pairing != "paired" && s.Pairing != "twin_lost" }
+	emptied := func(s *apiv1.ShardStatus) bool {
+		return s.Refilled || s.Pairing != "paired" && s.Pairing != "twin_lost"
+	}
 	shards := g.status().GetShards()
 	return !g.forfeited && g.run.Elapsed() > g.unsureUntil && shards != nil && len(shards) < len(g.plan.Shards) && !slices.ContainsFunc(shards, emptied)
 }

@@ -1,9 +1,36 @@
 import os
+import shutil
+import time
 
-from kit import say
+from kit import SetUp, say
 
 OLD = os.environ.get("EARLIER", os.path.abspath("bin/twinsurge-263c8dce"))
 FLAGS = ("--ranges", "4", "--shards", "2", "--checkpoint-every", "3s")
+
+
+def keep(c, names, where="old"):
+    for n in names:
+        shutil.copytree(c.data(n), "%s/backup-%s/%s" % (c.dir, where, n))
+
+
+def turn_up(c, names, where="old"):
+    c.kill(*names)
+    c.wipe(*names)
+    for n in names:
+        shutil.copytree("%s/backup-%s/%s" % (c.dir, where, n), c.data(n))
+    c.start(*names)
+
+
+def grow(c, n):
+    c.cli("settings", "set", "--total-shards", str(n))
+    end = time.time() + 90
+    for node in "east-1", "west-1":
+        while any("%dshards" % n not in (tag := r["spread_tag"]) for r in c.must(node, "GET", "/v1/routes")["regions"][:1]):
+            if time.time() > end:
+                raise SetUp("no growth: " + c.problems(node))
+            time.sleep(0.5)
+    c.healthy()
+    return tag
 
 
 def upgrade(c, new):
