@@ -402,3 +402,14 @@ Read by a model that wrote none of them. Those in the first table were run again
 | `TestFromDoesNotApplyAgainAfterAWeeksStop` | Right for expiry. It no longer covers a trace that someone deletes, after which `--from` still applies again |
 | A confined token's file, files in an upgrade, and version 4's mirrors and topics | The same counts, but they accept or avoid a refusal where they wanted success. That is the fixes' cost |
 | `policy` in test/outside (JUDGE-1501) | Right. A restated price keeps its policy, and is still held to the `max`. No test pins that |
+
+## Four late changes
+
+A reader who wrote none of them judged these by reading alone.
+
+| change | verdict |
+|---|---|
+| JUDGE-1902's `clocks_dates` | The old rule was wrong, and **the new is looser**: any proposal arms it, for both regions and every cell. It should go by publication and region |
+| `neverStartedOver` | As strict. The same commit leaves a test of leaps only its idle case |
+| `TestOpenBugsAreListed` takes a script as a mark | **Looser**: CI runs no such script |
+| The planted relay's own script | As strict. [Why the old one missed](runs/third-checks-of-version-5.md#ci-at-b66ecc81) |
