@@ -72,6 +72,7 @@ func TestALateCopyOfAnyCallDoesNoHarm(t *testing.T) {
 	held["Admin/AbandonReplicas"] = body{"guard": guardAt(url), "nodes": []string{"east-3"}, "lost_entries": true}
 	held["Admin/StartOver"] = body{"guard": guardAt(url)}
 	held["Admin/RebuildTwin"] = body{"guard": guardAt(url)}
+	held["Admin/TakeBack"] = body{"guard": guardAt(url), "node": "east-3", "request_id": 5}
 	held["Admin/RemoveNode"] = body{"name": "east-4", "plan_version": seen.PlanVersion}
 	held["Admin/InitCluster"] = body{"expires_ms": time.Now().UnixMilli()}
 	for _, call := range changingCalls() {
