@@ -7,3 +7,5 @@
 **Cause**, by reading. shard/unseen.go disputes an inherited leap as of the present, and spreads that to every log. No fix has been tried.
 
 **Test.** Its script in test/openbugs/upgrades.
+
+`TestAStepOfEveryClockIsFollowed`, which passed at 503877a2, is marked too: its idle cluster was still partial after 3 minutes. Probably leaders moved to its new nodes, and each began the hold anew.
