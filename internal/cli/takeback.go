@@ -30,24 +30,20 @@ func newTakeBackCommand() *cobra.Command {
 	in := regionFlag(cmd, "region", "the nodes' region, if their names don't settle it")
 	consent := consentFlag(cmd)
 	return operate(cmd, time.Hour, func(ctx context.Context, cluster operator.Cluster, nodes []string) error {
-		var regions []operator.Region
+		var keepers []operator.Keeper
 		for _, name := range nodes {
 			region, err := in.orRegionOf(ctx, cluster, name)
 			if err != nil {
 				return err
 			}
-			regions = append(regions, cluster[region])
+			keepers = append(keepers, operator.Keeper{Region: cluster[region], Name: name})
 		}
 		if err := consent(ctx, takeBackRisk); err != nil {
 			return err
 		}
-		var keeping []string
-		for i, name := range nodes {
-			if untaken, err := regions[i].TakeBack(ctx, name, progressTo(cmd)); err != nil {
-				return err
-			} else if untaken > 0 {
-				keeping = append(keeping, name)
-			}
+		keeping, err := operator.TakeBack(ctx, keepers, progressTo(cmd))
+		if err != nil {
+			return err
 		}
 		if keeping != nil {
 			return fmt.Errorf("the logs have taken what they can, but files on %s are damaged, or have events that might count twice; 'twinsurge status' names them",
