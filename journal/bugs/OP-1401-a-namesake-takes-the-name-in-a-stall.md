@@ -15,4 +15,4 @@ To make every new address wait would hold up each rescheduled pod for a minute. 
 
 **Tests.** `TestANamesakeThatIsStartedAgainWaitsOutAStall` fails without the fix. `TestANamesakeThatIsFirstHeardInAStallDoesNotKeepTheName` is marked.
 
-**On real processes that fix doesn't hold**: see [OP-1951](OP-1951-a-refused-namesake-takes-the-name.md).
+On real processes that fix held only with the one for [OP-1951](OP-1951-a-refused-namesake-takes-the-name.md).

@@ -43,7 +43,8 @@ type namesake struct {
 	name        string
 	boot        uint64
 	first, last time.Duration
-	ended       bool // it or an earlier process at its address got errNameTaken
+	ended       bool        // it or an earlier process at its address got errNameTaken
+	holder      censusEntry // the last report under the name, which the census drops once it is overdue
 }
 
 // namesakeMemory outlasts the longest pause of a supervisor that keeps starting one.
@@ -65,16 +66,25 @@ func (s *census) observe(r *pb.SyncRequest, size int) error {
 	defer s.mu.Unlock()
 	member := decodeMember(r.Report.GetMember())
 	old, known := s.entries[member.Name]
+	refused := s.namesakes[r.From.GetAddr()]
 	switch {
 	case member.Name == "" || len(member.Name) > maxName:
 		return errors.New("the report names no node")
 	case !known && len(s.entries) >= maxNodes:
 		return fmt.Errorf("a region can have %d nodes at most", maxNodes)
-	case known && old.From.GetAddr() != r.From.GetAddr() && (s.isFresh(old, size) || s.keptFrom(r, old)):
+	case known && old.From.GetAddr() != r.From.GetAddr() && s.isFresh(old, size):
 		return s.refuseNamesake(r, old)
+	case refused.name == member.Name && s.keptFrom(refused):
+		return s.refuseNamesake(r, refused.holder)
 	}
 	delete(s.namesakes, r.From.GetAddr())
 	s.entries[member.Name] = censusEntry{r, s.now()}
+	for addr, n := range s.namesakes {
+		if n.name == member.Name {
+			n.holder = s.entries[member.Name]
+			s.namesakes[addr] = n
+		}
+	}
 	if r.TwinAddr != "" {
 		s.twinAddr = r.TwinAddr
 	}
@@ -91,9 +101,8 @@ func (s *census) plannerReport(r *pb.SyncRequest) planner.Report {
 
 // keptFrom reports whether a silent node's name is kept from a namesake that has been started again. That one
 // is no successor, so the node has as long to come back from a stall as it has before any other replaces it.
-func (s *census) keptFrom(r *pb.SyncRequest, holder censusEntry) bool {
-	n := s.namesakes[r.From.GetAddr()]
-	return n.ended && n.name == holder.Report.GetMember().GetName() && s.now()-holder.at <= cmp.Or(s.cfg.ReplaceAfter, planner.DefaultReplaceAfter)
+func (s *census) keptFrom(n namesake) bool {
+	return n.ended && s.now()-n.holder.at <= cmp.Or(s.cfg.ReplaceAfter, planner.DefaultReplaceAfter)
 }
 
 // refuseNamesake is final only once the holder has reported again. Until then it may be dead, and this its successor.
@@ -104,7 +113,7 @@ func (s *census) refuseNamesake(r *pb.SyncRequest, holder censusEntry) error {
 		n = namesake{name: name, boot: r.Boot, first: s.now(), ended: n.ended && n.name == name}
 	}
 	final := holder.at > n.first+timing.Silence // a dead node's last report may have been on its way
-	n.ended = n.ended || final
+	n.ended, n.holder = n.ended || final, holder
 	if n.last = s.now(); known || len(s.namesakes) < maxNodes {
 		s.namesakes[addr] = n
 	}

@@ -16,7 +16,7 @@ func (s *census) hearFrom(addr string, boot uint64) error {
 	return s.observe(&pb.SyncRequest{From: &pb.Sender{Addr: addr}, Boot: boot, Report: &pb.Report{Member: encodeMember(plan.Member{Name: "a"})}}, 3)
 }
 
-// OP-1401.
+// OP-1401 and OP-1951.
 func TestANamesakeThatIsStartedAgainWaitsOutAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newCensus(planner.Config{ReplaceAfter: time.Minute}, 0)
@@ -26,8 +26,13 @@ func TestANamesakeThatIsStartedAgainWaitsOutAStall(t *testing.T) {
 				t.Fatal(first, second)
 			}
 		}
+		time.Sleep(time.Minute)
+		if err := s.hearFrom("first", 1); err != nil {
+			t.Fatal(err)
+		}
 		for boot := range uint64(3) {
 			time.Sleep(15 * time.Second)
+			s.next(nil)
 			if named := s.lateNamesakes(); named != nil {
 				t.Errorf("status still says %q", named)
 			}
