@@ -106,9 +106,9 @@ func (p *page) screenshot(name string) {
 	}
 }
 
+// It runs by itself: under the race detector, the demo's traffic and a browser take the cores of two clusters.
 func TestConsoleOfTheDemo(t *testing.T) {
 	long(t)
-	t.Parallel()
 	p := openBrowser(t)
 	demo, lines := background(t, "demo")
 	defer func() { demo.Process.Signal(os.Interrupt); demo.Wait() }()

@@ -27,11 +27,11 @@ const patience = 3 * time.Minute
 var binary string
 
 func TestMain(m *testing.M) {
-	// Each test is a whole cluster, which takes about half a core, and one and a half under the race detector.
+	// Each test is a whole cluster, which takes about half a core, and nearly two under the race detector.
 	cores := runtime.GOMAXPROCS(0)
 	clusters := min(max(cores, 2), 12)
 	if racing() {
-		clusters = max(cores/2, 1)
+		clusters = max(cores*2/5, 1)
 	}
 	flag.Set("test.parallel", fmt.Sprint(clusters))
 	flag.Parse()
