@@ -13,6 +13,7 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -137,6 +138,6 @@ func (c *Coordinator) handingOver() bool {
 			return s.Role == "leader" && int(s.Shard) < len(local.plan.Shards) && up(local.plan.Shards[s.Shard].Nodes[0])
 		}) ||
 		slices.ContainsFunc(r.Ranges, func(g *apiv1.RangeCopy) bool {
-			return g.PublisherTerm != 0 && up(local.plan.Ranges[g.Range].Replicas[0])
+			return g.PublisherTerm != 0 && local.plan.GivesUpLease(c.self.Name, event.Range(g.Range))
 		})
 }

@@ -48,6 +48,17 @@ func (p *Plan) YieldsLease(node string, r event.Range) bool {
 	return p.Relieved(node, replicas[:min(len(replicas), 2)])
 }
 
+// GivesUpLease reports whether a node is down, as one is that is about to stop, and the range's preferred publisher is not.
+func (p *Plan) GivesUpLease(node string, r event.Range) bool {
+	replicas := p.Ranges[r].Replicas
+	return p.down(node) && len(replicas) > 0 && !p.down(replicas[0])
+}
+
+func (p *Plan) down(node string) bool {
+	m, _ := p.Member(node)
+	return m.Down
+}
+
 // Succession returns a log's placement with its Nodes in the order in which they should lead, which puts last
 // those that are warming or on probation. It also names those that are down or on probation, which should not lead at all.
 func (p *Plan) Succession(s event.Shard) (wish Shard, unfit []string) {

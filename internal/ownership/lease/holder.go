@@ -247,6 +247,12 @@ func (h *Holder) rank(r event.Range, fitness Fitness) uint32 {
 	if h.candidacyStale() {
 		fitness = Lagging
 	}
+	if h.view.Local.GivesUpLease(h.env.Self().Node, r) { // it can't wait for a successor to be Steady
+		if fitness == Lagging {
+			return uint32(Lagging)*places + places // after every other bid
+		}
+		return uint32(Lagging)*places + 1 // after a node on probation, and before one that lags
+	}
 	if fitness != Lagging && h.view.Local.YieldsLease(h.env.Self().Node, r) {
 		return uint32(Lagging) * places // a node on probation yields to any replica but one that lags
 	}

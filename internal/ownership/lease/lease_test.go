@@ -44,6 +44,7 @@ type stage struct {
 	t       *testing.T
 	holders map[string]*Holder
 	wants   Candidacy
+	wantsOf map[string]Candidacy // by node, in place of wants
 	cutOff  string
 	highest Epoch
 }
@@ -64,7 +65,13 @@ func newStage(t *testing.T, seed uint64) *stage {
 		s.Start(actor.Addr{Node: node, Service: actor.Lease}, func(env actor.Env) actor.Actor {
 			s.holders[node] = NewHolder(env, env.Now, &cluster)
 			env.Send(env.Self(), view)
-			actor.OnBeat(env, 100*time.Millisecond, func() { env.Send(env.Self(), s.wants) })
+			actor.OnBeat(env, 100*time.Millisecond, func() {
+				wants, own := s.wantsOf[node]
+				if !own {
+					wants = s.wants
+				}
+				env.Send(env.Self(), wants)
+			})
 			return s.holders[node]
 		})
 	}
@@ -191,6 +198,44 @@ func TestAHolderYieldsOnlyToABidThatIsWorthIt(t *testing.T) {
 		if _, g := table.Grant(1); len(g.Holdings) != 1 || (len(g.Yield) > 0) != c.yields {
 			t.Errorf("%s: it is granted %v", name, g)
 		}
+	}
+}
+
+// On a busy machine, or just after a restart, no standby is Steady within the time that a node has to stop.
+func TestAStoppingNodeWaitsForNoSteadySuccessor(t *testing.T) {
+	for name, c := range map[string]struct {
+		stopping, successor Fitness
+		other               plan.Member
+		yields              bool
+	}{
+		"the successor has just begun":  {stopping: Steady, successor: Recovering, yields: true},
+		"both were late":                {stopping: Recovering, successor: Recovering, yields: true},
+		"both lag":                      {stopping: Lagging, successor: Lagging, yields: true},
+		"the successor is on probation": {stopping: Steady, successor: Recovering, other: plan.Member{Slow: plan.Stalls}, yields: true},
+		"only the successor lags":       {stopping: Recovering, successor: Lagging},
+		"both are stopping":             {stopping: Steady, successor: Recovering, other: plan.Member{Down: true}},
+	} {
+		c.other.Name = "b"
+		view := &plan.View{Local: &plan.Plan{Members: []plan.Member{{Name: "a", Down: true}, c.other},
+			Shards: []plan.Shard{{Nodes: []string{"log"}}}, Ranges: []plan.Range{{Replicas: []string{"b", "a"}}}}}
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 1)
+			s.wantsOf = map[string]Candidacy{"a": {0: {Load: 1, Fitness: c.stopping}}, "b": {0: {Load: 1, Fitness: c.successor}}}
+			s.cutOff = "b"
+			s.await(2*time.Second, "a")
+			s.cutOff = ""
+			for _, h := range s.holders {
+				h.Receive(actor.Addr{}, view)
+			}
+			holder := "a"
+			if c.yields {
+				holder = "b"
+			}
+			s.await(1500*time.Millisecond, holder)
+			if s.RunUntil(10*time.Second, func() bool { return !slices.Contains(s.publishers(), holder) }) {
+				t.Fatalf("%s didn't keep the lease", holder)
+			}
+		})
 	}
 }
 
