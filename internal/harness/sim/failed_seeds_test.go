@@ -287,10 +287,23 @@ func TestTheJudgeSeesALogRunAheadThoughNobodyReadsThePriceThatItDates(t *testing
 		g.noteClocks()
 		r.crowd(g, unread, event.RideRequest)
 		r.pass(4 * time.Second)
-		if r.ranAheadTo == 0 || r.ranAheadTo > r.Now()+800+skew {
-			r.fail(fmt.Errorf("at %d, the logs are thought to have run ahead to %d", r.Now(), r.ranAheadTo))
+		read := &priceRead{now: r.Now()}
+		for made := range r.made {
+			if made.cell == unread && made.published > read.got.Published {
+				read.got.Cell, read.got.Version, read.got.Published = unread, made.version, made.published
+			}
+		}
+		if to := r.madeAhead[r.draftOf(&read.got.Quote)]; to == 0 || to > r.Now()+800+skew {
+			r.fail(fmt.Errorf("at %d, the logs are thought to have run ahead to %d", r.Now(), to))
+		}
+		r.moveAllClocks(-800 * ms)
+		r.pass(time.Second)
+		if latest := r.latestDate(read); latest < read.got.Published {
+			r.fail(fmt.Errorf("%+v is held to %d", read.got.Quote, latest))
+		}
+		if read.got.Cell += 1 << 18; r.latestDate(read) != read.now+lead {
+			r.fail(fmt.Errorf("%+v is excused too, though no log that was ahead made it", read.got.Quote))
 		}
 		r.priceReads = nil
-		r.moveAllClocks(-800 * ms)
 	})
 }

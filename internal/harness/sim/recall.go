@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -41,13 +42,16 @@ func (s *showing) mayBeLost(through event.Millis) bool {
 }
 
 // madeAt returns when a publication was first proposed. The log may have postponed the date that it had then.
-func (r *run) madeAt(q *board.Quote) event.Millis {
+func (r *run) madeAt(q *board.Quote) event.Millis { return cmp.Or(r.made[r.draftOf(q)], q.Published) }
+
+// draftOf returns the zero value for a publication that was never proposed.
+func (r *run) draftOf(q *board.Quote) making {
 	for date := q.Published; date > q.Published-2*lease.CommitWithin(r.shape.cluster.Lease); date -= board.Tick {
-		if at := r.made[making{q.Cell, q.Version, date}]; at != 0 {
-			return at
+		if key := (making{q.Cell, q.Version, date}); r.made[key] != 0 {
+			return key
 		}
 	}
-	return q.Published
+	return making{}
 }
 
 // making names a publication as it was drafted, under whatever epoch it is given.
@@ -66,7 +70,9 @@ func (r *run) noteMade(msg any) {
 		for _, q := range step.Published {
 			if key := (making{q.Cell, q.Version, q.Published}); r.made[key] == 0 {
 				r.made[key] = r.Now()
-				r.noteRunAhead()
+				if to := r.regions[q.ZoneTerm.Owner()].aheadTo(); to != 0 {
+					r.madeAhead[key] = to
+				}
 			}
 		}
 	}
@@ -144,25 +150,28 @@ func (r *run) checkSuccession(shown []showing, read *priceRead) error {
 	return nil
 }
 
-// noteRunAhead is called whenever a publication is made or first given, as either may go by a log that ran ahead in a spell.
-func (r *run) noteRunAhead() {
-	for _, n := range r.nodes() {
-		if len(n.region.spells) == 0 || !n.Running() {
+// aheadTo returns how far the region's logs have come, if it has had a spell and they are ahead of the true time. Otherwise it returns zero.
+func (g *region) aheadTo() (to event.Millis) {
+	for _, n := range g.nodes {
+		if len(g.spells) == 0 || !n.Running() {
 			continue
 		}
 		for _, replica := range n.Shards {
-			if closed := replica.History().Extent().Head.Closed; closed > r.Now()+skew {
-				r.ranAheadTo = max(r.ranAheadTo, closed)
+			if closed := replica.History().Extent().Head.Closed; closed > g.run.Now()+skew {
+				to = max(to, closed)
 			}
 		}
 	}
+	return to
 }
 
 // latestDate bounds the time that a publication may name. Once a log has run ahead in a spell, that goes by how far it came.
 // A cell's dates only rise, so each publication that follows may add to it.
+// A lead that no read has met counts only for the publications that its region proposed meanwhile.
 func (r *run) latestDate(read *priceRead) event.Millis {
-	r.noteRunAhead()
-	if r.ranAheadTo == 0 {
+	r.ranAheadTo = max(r.ranAheadTo, r.regions[0].aheadTo(), r.regions[1].aheadTo())
+	aheadTo := max(r.ranAheadTo, r.madeAhead[r.draftOf(&read.got.Quote)])
+	if aheadTo == 0 {
 		return read.now + lead
 	}
 	var last board.Quote
@@ -171,7 +180,7 @@ func (r *run) latestDate(read *priceRead) event.Millis {
 	}
 	const perVersion = 1000 // see board.Quote.Toward
 	since := event.Millis(read.got.Version - min(last.Version, read.got.Version))
-	return max(read.now, r.ranAheadTo+since*perVersion, last.Published+since*board.Tick) + lead
+	return max(read.now, aheadTo+since*perVersion, last.Published+since*board.Tick) + lead
 }
 
 // recollection is one replica's history of a cell.

@@ -50,6 +50,7 @@ type run struct {
 	shown        map[event.Cell][]showing
 	made         map[making]event.Millis // the true time
 	wrongClocks  []spell                 // of any one clock
+	madeAhead    map[making]event.Millis // see latestDate
 	ranAheadTo   event.Millis            // see latestDate
 	thirdSite    *thirdSite              // nil without a witness
 	foreignDisks map[string]diskCopy     // see foreignDisk
@@ -114,7 +115,7 @@ func Run(seed uint64, transcript io.Writer) Result {
 // play lets a test bend the seed's shape, and put its own script in place of the storm.
 func play(seed uint64, transcript io.Writer, bend func(*shape), script func(*run)) (result Result) {
 	r := &run{World: world.New(seed), ledger: audit.NewLedger(), excuses: excuses.Tally{},
-		shown: map[event.Cell][]showing{}, made: map[making]event.Millis{}}
+		shown: map[event.Cell][]showing{}, made: map[making]event.Millis{}, madeAhead: map[making]event.Millis{}}
 	defer func() {
 		if crash := recover(); crash != nil {
 			r.fail(fmt.Errorf("panic: %v\n%s", crash, debug.Stack()))
