@@ -511,3 +511,38 @@ func TestASpellBeginsAsTheSecondPausedMachineWakes(t *testing.T) {
 		}
 	})
 }
+
+// Seed 17010230 in short. The twin's clocks are slow, so the log has only Uptime to hold its own right ones to, and that loses time.
+func TestNoPriceIsDatedByAnUptimeThatTrailsRightClocks(t *testing.T) {
+	for _, c := range []struct {
+		lost  time.Duration
+		moves bool
+	}{{400 * ms, true}, {540 * ms, false}} {
+		steered(t, func(s *shape) { calmRegions(3, 1)(s); s.skew = 100 * ms }, func(r *run, east *region, cells []event.Cell) {
+			for _, n := range east.nodes {
+				n.ClockError = -100 * ms
+			}
+			east.leaderOf(0).ClockError = 0
+			for range 40 {
+				east.twin().moveClocks(-90 * ms)
+				r.pass(100 * ms)
+			}
+			r.pass(6 * time.Second)
+			for range 10 {
+				east.leaderOf(0).Suspend(c.lost / 10)
+				r.pass(200 * ms)
+			}
+			r.pass(3 * time.Second)
+			r.crowd(east, cells[0], event.RideRequest)
+			r.pass(3 * time.Second)
+			if got := east.awaitPrice(cells[0]); c.moves && got.Version == 0 {
+				r.fail(fmt.Errorf("with %v lost, the price stands still", c.lost))
+			} else if late := r.madeAt(&got.Quote) - got.Published; late > 100 {
+				r.fail(fmt.Errorf("with %v lost, %+v was made %d ms after its date", c.lost, got.Quote, late))
+			}
+			east.twin().moveClocks(3600 * ms)
+			r.pass(15 * time.Second)
+			east.expectPrice(cells[0], 50)
+		})
+	}
+}

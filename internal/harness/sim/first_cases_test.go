@@ -4,12 +4,10 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -17,15 +15,10 @@ import (
 // These first showed bugs whose fixes have other scripts.
 
 func TestStormsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{261000113, 1041002258, 41005754} {
+	for _, seed := range []uint64{261000113, 1041002258, 41005754, 17010230} {
 		if err := runSeed(t, seed).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
-	}
-	if err := runSeed(t, 17010230).Err; strings.Contains(fmt.Sprint(err), "not in force at its last read") {
-		known.ByChance(t, "PRICE-1704").Errorf("%.200v", err)
-	} else if err != nil {
-		t.Error(err)
 	}
 }
 

@@ -67,7 +67,7 @@ func (l *leader) commit() {
 
 	// 6. Prices and caps. Prices are dated by the commit time, so none moves while the clocks dispute that.
 	trusted := l.dissent.trusts(event.Millis(e.Closed), l.group.VoterClocks(), &l.twinClock, l.env.Uptime())
-	l.ownership.AcceptSteps(e, !trusted || l.recovery.Draining() || l.recovery.Dormant())
+	l.ownership.AcceptSteps(e, !trusted || l.goesByUptime() || l.recovery.Draining() || l.recovery.Dormant())
 	l.recovery.ReturnPrices(e)
 	p.requests = l.registrar.Amend(e, l.standing())
 

@@ -119,11 +119,20 @@ func (s *Shard) now() event.Millis { return s.heldUntilShown(s.clocksTime()) }
 
 // heldByTwin returns the twin's time if that contradicts own, unless we have
 // kept one that it agreed with: then its own clocks may be what is wrong.
+// That time is carried on by Uptime, which may run slow, so own need only be near it.
 func (s *Shard) heldByTwin(own event.Millis) event.Millis {
-	if twin, known := s.twinTime(); known && own > twin+clockSlack {
-		return min(own, max(twin, s.agreedTime()))
+	if twin, known := s.twinTime(); known && own > twin+clockSlack && farAhead(own, s.agreedTime()) {
+		return max(twin, s.agreedTime())
 	}
 	return own
+}
+
+// goesByUptime reports whether the log is held to a time that neither region's clocks tell.
+func (s *Shard) goesByUptime() bool {
+	twin, _ := s.twinTime()
+	own := s.ownTime()
+	held := s.heldByTwin(own)
+	return held < own && farAhead(held, twin)
 }
 
 // timeHeldBack reports whether the log has yet to follow clocks that may be right: their leap has not stood, or it is past the time
