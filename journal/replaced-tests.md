@@ -403,6 +403,13 @@ Read by a model that wrote none of them. Those in the first table were run again
 | A confined token's file, files in an upgrade, and version 4's mirrors and topics | The same counts, but they accept or avoid a refusal where they wanted success. That is the fixes' cost |
 | `policy` in test/outside (JUDGE-1501) | Right. A restated price keeps its policy, and is still held to the `max`. No test pins that |
 
+## `clocks_dates`, by publication and region
+
+JUDGE-1902 let any proposal arm this excuse for every cell of both regions. A proposal now excuses only its own publications, and only if a log of the proposer's region is ahead then.
+All else is as at 263c8dce, where a lead that a read has met arms the excuse for every cell.
+
+`TestTheJudgeSeesALogRunAheadThoughNobodyReadsThePriceThatItDates` keeps its bounds, and also wants another cell's publication to get no excuse.
+
 ## Four late changes
 
 A reader who wrote none of them judged these by reading alone.

@@ -251,5 +251,5 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 	return refusals
 }
 
-// zonesHint returns the zones' terms in the last survey that this node was given.
+// zonesHint returns the zones' terms in the last survey or report that this node was given.
 func (g *Gateway) zonesHint() zone.Table { return *cmp.Or(g.surveyedZones.Load(), new(zone.Table)) }

@@ -119,7 +119,7 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 			}
 		}
 		twin := g.Region.Twin()
-		givenUp[twin] = givenUp[twin] || waited >= timing.Failover || g.cutOffFrom(area, f.Ranges())
+		givenUp[twin] = givenUp[twin] || waited >= timing.Failover || g.cutOffFrom(f, area)
 		givenUp[g.Region] = waited >= timing.Failover+wanHedge
 		open := append(unconfirmed, outdated...)
 		unconfirmed, outdated = nil, nil
@@ -150,15 +150,21 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 	}
 }
 
-// cutOffFrom reports whether the twin prices part of an area, and its replicas of some ranges are all known to be out of reach.
-func (g *Gateway) cutOffFrom(area *event.Area, ranges []event.Range) bool {
+// cutOffFrom reports whether the twin is out of reach, and prices part of a follower's area.
+func (g *Gateway) cutOffFrom(f *watch.Follower, area *event.Area) bool {
+	twin := g.Region.Twin()
+	return g.twinOutOfReach(f.Ranges()) && (f.ClaimedBy(twin) || g.zonesHint().Shares(area, g.Cluster.Home, twin))
+}
+
+// twinOutOfReach reports whether that is known of all its replicas of some ranges.
+func (g *Gateway) twinOutOfReach(ranges []event.Range) bool {
 	twin := g.peers.Placement(g.Region.Twin())
 	for _, id := range ranges {
 		if twin.Plan != nil && slices.ContainsFunc(twin.Ranges[id].Planned, (*forward.Peer).Reachable) {
 			return false
 		}
 	}
-	return g.zonesHint().Shares(area, g.Cluster.Home, g.Region.Twin())
+	return true
 }
 
 // unconfirmedRegion names one whose prices a follower can't give, or returns nil.
@@ -167,7 +173,7 @@ func (g *Gateway) unconfirmedRegion(f *watch.Follower, area *event.Area, waterma
 	case !partial(watermark, g.Latest()):
 	case f.Withholds(g.Region):
 		return new(g.Region.String())
-	case f.Withholds(twin) || g.cutOffFrom(area, f.Ranges()):
+	case f.Withholds(twin) || g.cutOffFrom(f, area):
 		return new(twin.String())
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/forward"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	confirming "github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -30,8 +31,8 @@ func (g holders) HasLog(s event.Shard) bool {
 }
 
 func (g holders) Progress(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Progress)) {
-	g.ask(ctx, region, ids, false, func(id event.Range, m *report) {
-		note(id, board.Progress{Zones: decodeZones(m.Zones), Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
+	g.ask(ctx, region, ids, false, func(id event.Range, m *report, zones zone.Table) {
+		note(id, board.Progress{Zones: zones, Commit: event.Millis(m.CommitMs), Watermark: event.Millis(m.WatermarkMs)})
 	})
 }
 
@@ -56,15 +57,14 @@ func (g *Gateway) RangesDown(ctx context.Context) int {
 }
 
 func (g holders) Warrants(ctx context.Context, region event.Region, ids []event.Range, note func(event.Range, board.Warrant)) {
-	g.ask(ctx, region, ids, true, func(id event.Range, m *report) {
-		w, zones := m.Warrant, decodeZones(m.Zones)
-		g.surveyedZones.Store(&zones)
+	g.ask(ctx, region, ids, true, func(id event.Range, m *report, zones zone.Table) {
+		w := m.Warrant
 		note(id, board.Warrant{Term: w.GetTerm(), Node: w.GetNode(), Zones: zones, Commit: event.Millis(m.CommitMs), Inherited: event.Millis(w.GetInheritedMs()),
 			Capped: event.Millis(w.GetCappedMs()), Now: event.Millis(w.GetNowMs()), Until: event.Millis(w.GetUntilMs()), Present: event.Millis(w.GetPresentMs())})
 	})
 }
 
-func (g holders) ask(ctx context.Context, region event.Region, ids []event.Range, warrants bool, note func(event.Range, *report)) {
+func (g holders) ask(ctx context.Context, region event.Region, ids []event.Range, warrants bool, note func(event.Range, *report, zone.Table)) {
 	if !g.peers.HasView() { // other nodes' tails may ask for reports before this node has a plan
 		return
 	}
@@ -85,7 +85,9 @@ func (g holders) ask(ctx context.Context, region event.Region, ids []event.Range
 			m := *answer
 			if m.Refusal == nil {
 				there.Learn(&there.Ranges[ids[i]], from, nil)
-				note(ids[i], m)
+				zones := decodeZones(m.Zones)
+				g.surveyedZones.Store(&zones)
+				note(ids[i], m, zones)
 			}
 			return m.Refusal == nil
 		}}

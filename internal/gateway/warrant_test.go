@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
+	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
@@ -126,6 +127,31 @@ func TestAStreamWithASnapshotOutlastsAHandoverOfItsLastStep(t *testing.T) {
 			t.Errorf("got %+v", got)
 		}
 	})
+}
+
+// GATE-2053. No price has moved since the zone did, so no warrant has named its owner.
+func TestInACutAStreamOfAQuietZoneNamesTheRegionThatItWasMovedTo(t *testing.T) {
+	for _, query := range []string{"", "&snapshot=true"} {
+		for _, opensInTheCut := range []bool{false, true} {
+			inMadeUpTime(t, func(t *testing.T) {
+				w, a := newAreaWorld(t)
+				claim := board.Step{Node: w.nodes[event.West][0].Node, Claim: zone.Table{testCell.Zone(): 2}}
+				w.set(func() {
+					a.checkedAt = testNow - 5000 // the nodes' time stands still, so a cut would not age it
+					for id := range uint32(w.cluster.Ranges) {
+						w.steps = append(w.steps, &leasepb.Step{Range: id, Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: claim.Body()})
+					}
+				})
+				w.cut.Store(opensInTheCut)
+				stream := w.nodes[event.East][0].listen(t.Context(), t, query)
+				stream()
+				w.cut.Store(true)
+				if got := stream(); got.unconfirmed != "west" || got.ended {
+					t.Errorf("the stream %q, opened in the cut: %v, has %+v", query, opensInTheCut, got)
+				}
+			})
+		}
+	}
 }
 
 func TestInACutAStreamGivesNoPriceOfTheTwinsAndSaysSo(t *testing.T) {

@@ -97,11 +97,14 @@ func (g *Gateway) streamed(p *watch.Publication) *apiv1.Multiplier {
 }
 
 // noticeOfCut yields one if a stream's area is cut off from its owner. Only a call that fails shows that, so it makes one for the next time.
+// It asks this region too, since in a cut no other can say who owns a quiet zone.
 func (g *Gateway) noticeOfCut(area *event.Area) iter.Seq[*apiv1.Multiplier] {
 	twin, sample := g.Region.Twin(), []event.Range{0}
-	go holders{g}.Progress(g.life, twin, sample, func(event.Range, board.Progress) {})
+	for region := range event.Region(2) {
+		go holders{g}.Progress(g.life, region, sample, func(event.Range, board.Progress) {})
+	}
 	return func(yield func(*apiv1.Multiplier) bool) {
-		if g.cutOffFrom(area, sample) {
+		if g.twinOutOfReach(sample) && g.zonesHint().Shares(area, g.Cluster.Home, twin) {
 			yield(&apiv1.Multiplier{Partial: true, UnconfirmedRegion: new(twin.String())})
 		}
 	}

@@ -9,6 +9,7 @@ The judge's excuse `clocks_dates` is for that case. But it looked at the logs on
 
 **Fix.** It also looks when a publication is proposed. The verdict is now what a read at that moment would have led to. The conditions stay: two of the region's clocks were wrong, and its log is over 250 ms ahead.
 With that change, the seed passes at b66ecc81.
+That excused every cell, so it was [narrowed to the publication and its region](../replaced-tests.md#clocks_dates-by-publication-and-region).
 
 The product can't do otherwise, short of giving no price: a step is dated after its commit, and a log's time never goes back.
 

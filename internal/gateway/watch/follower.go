@@ -257,6 +257,11 @@ func (f *Follower) Watermark(minRise event.Millis) event.Millis {
 	return least
 }
 
+// ClaimedBy reports whether a region prices part of the area, by the snapshots and the steps taken so far.
+func (f *Follower) ClaimedBy(region event.Region) bool {
+	return slices.ContainsFunc(f.ranges, func(r event.Range) bool { return f.positions[r].zones.Shares(f.area, f.hub.cluster.Home, region) })
+}
+
 // vouched returns the watermark of the area's cells in a range that a region prices.
 func (f *Follower) vouched(r event.Range, region event.Region) event.Millis {
 	at, home := &f.positions[r], f.hub.cluster.Home
