@@ -14,9 +14,9 @@ The stop waits by the same condition, `Plan.GivesUpLease`. A replica that is sti
 | six nodes under the race detector, on two cores | runs that passed | from SIGTERM until all was handed over |
 |---|---|---|
 | Before | 0 of 3 | 4 of 9 stops reached the limit of 15 s |
-| After | 9 of 9 | 0.6 to 2.8 s in 27 stops, median 1.5 s |
+| After | 24 of 24 | 0.6 to 2.8 s in 72 stops, median 1.4 s |
 
-On one core the test fails with the fix too. That cluster is so overloaded that a cell may go without one answered read, and in one stop of a dozen a log kept its leader for the 15 s.
+On one core the test fails with the fix too. That cluster is so overloaded that a cell may go without one answered read, and in one stop a log kept its leader for the 15 s.
 
 | option | why not |
 |---|---|
