@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -37,7 +36,7 @@ func TestAStepOfEveryClockIsFollowed(t *testing.T) {
 	for _, n := range c.Nodes() {
 		c.afflict(n.Name, faults.Faults{ClockOffset: step})
 	}
-	began, bug, held := time.Now(), known.ByChance(t, "LOG-2052"), false
+	began := time.Now()
 	for _, n := range c.Nodes() {
 		eventually(t, n.Name+" tells the new time", func() error {
 			var got reading
@@ -45,13 +44,8 @@ func TestAStepOfEveryClockIsFollowed(t *testing.T) {
 			if err := get(n.URL+"/v1/cells/"+cells[0], &got); err != nil {
 				return err
 			}
-			held = got.WindowEndMs > then && got.Partial && time.Since(began) > patience-10*time.Second
-			return unless(held || min(got.WindowEndMs, got.Watermarks.East, got.Watermarks.West) > then && !got.Partial, "it answers %+v", got)
+			return unless(min(got.WindowEndMs, got.Watermarks.East, got.Watermarks.West) > then && !got.Partial, "it answers %+v", got)
 		})
-		if held {
-			bug.Errorf("%s's windows are still partial", n.Name)
-			return
-		}
 	}
 	t.Logf("followed after %v", time.Since(began).Round(100*time.Millisecond))
 	c.send(l, west, everyday())

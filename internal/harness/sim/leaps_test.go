@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -63,11 +64,8 @@ func TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt(t *testing.T) {
 
 func TestAnIdleClusterHasWholeWindowsAgainAfterAnOutage(t *testing.T) {
 	scenario(t, 2, idleRegions, func(r *run, east, _ *region) {
-		for _, n := range r.nodes() {
-			n.Reboot()
-			r.After(time.Minute, n.hold())
-		}
-		r.pass(time.Minute + timing.LeapHold + 15*time.Second)
+		r.cutAllPowerFor(time.Minute)
+		r.pass(timing.LeapHold + 15*time.Second)
 		whole := east.ownWatermark()
 		if doubt := east.leader().shards()[0].LeapInDoubtMs; doubt == 0 || r.Now()-whole >= timing.Partial {
 			r.fail(fmt.Errorf("the watermark is %d ms old, with a leap of %d ms in doubt", r.Now()-whole, doubt))
@@ -142,12 +140,7 @@ func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
 				r.pass(15 * time.Second)
 				east.sendDatedTo(0, 0)
 			}
-			for _, n := range east.nodes {
-				n.Kill()
-				r.pass(3 * time.Second)
-				n.start()
-				r.pass(5 * time.Second)
-			}
+			east.killInTurn()
 		},
 		"logs are added": func(r *run, _, _ *region) {
 			r.beginGrowth()
@@ -163,5 +156,53 @@ func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 1, func(s *shape) { growable(s); s.sendEvery = 1000 * time.Hour }, whileALeapIsDisputed(happen))
 		})
+	}
+}
+
+func TestNoNewLeaderOrLogProlongsTheHoldOfAnIdleCluster(t *testing.T) {
+	for name, c := range map[string]struct {
+		after  time.Duration
+		happen func(r *run, east *region)
+	}{
+		"leaders change":          {timing.LeapHold / 2, func(_ *run, east *region) { east.killInTurn() }},
+		"logs are added in it":    {timing.LeapHold / 2, func(r *run, _ *region) { r.beginGrowth() }},
+		"logs are added after it": {timing.LeapHold + 15*time.Second, func(r *run, _ *region) { r.beginGrowth() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 1, func(s *shape) { growable(s); s.sendEvery = 1000 * time.Hour }, func(r *run, east, _ *region) {
+				r.pass(15 * time.Second)
+				r.cutAllPowerFor(time.Minute)
+				lapsed := r.Elapsed() + timing.LeapHold + 15*time.Second
+				r.pass(c.after)
+				c.happen(r, east)
+				r.pass(max(lapsed-r.Elapsed(), time.Minute))
+				for _, g := range r.regions {
+					if whole := g.ownWatermark(); r.Now()-whole >= timing.Partial {
+						r.fail(fmt.Errorf("the %v's watermark is %d ms old", g.id, r.Now()-whole))
+					}
+				}
+				if east.leader().shards()[0].LeapInDoubtMs == 0 {
+					r.fail(errors.New("no leap is in doubt"))
+				}
+				east.sendDated(0)
+			})
+		})
+	}
+}
+
+func (r *run) cutAllPowerFor(outage time.Duration) {
+	for _, n := range r.nodes() {
+		n.Reboot()
+		r.After(outage, n.hold())
+	}
+	r.pass(outage)
+}
+
+func (g *region) killInTurn() {
+	for _, n := range g.nodes {
+		n.Kill()
+		g.run.pass(3 * time.Second)
+		n.start()
+		g.run.pass(5 * time.Second)
 	}
 }

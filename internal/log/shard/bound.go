@@ -26,7 +26,7 @@ func (l *leader) boundWatermark(p *proposal, now time.Duration) {
 	closed := event.Millis(p.Closed)
 	limit := max(l.boundOffset+millis(now), l.merger.Received()+boundSlack)
 	l.boundOffset = min(limit, closed+boundSlack) - millis(now)
-	if l.unseen.holdsWindows(closed) {
+	if l.holdsWindows(closed) {
 		confirmed := control.ConfirmedTime(closed, p.Leap, l.ledger.Ownership().RestoredAt())
 		limit = min(limit, max(confirmed, l.tip.WatermarkBound()))
 	}

@@ -114,7 +114,7 @@ func (s *Shard) askSiblings(logs int) {
 	for other := range event.Shard(logs) {
 		for _, node := range s.view.Local.LogNodes(other) {
 			if other != s.env.Self().Shard || node != s.env.Self().Node {
-				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{})
+				s.env.Send(s.env.Self().Sibling(actor.Log, other).At(node), &shardpb.Knock{DisputedMs: int64(s.disputes.last)})
 			}
 		}
 	}

@@ -21,7 +21,7 @@ type unseenTime struct {
 	leap   *leasepb.Leap // nil if there is none; replaced, never changed
 	offset event.Millis  // the latest commit time, less Uptime
 
-	disputed event.Millis // the latest commit time at which an event of any log bore the old time
+	foundHeld event.Millis // the last commit time of the leader before, if its watermark left the leap out
 
 	// lead is how many more events bear the new time than the old: in the period since countedFrom, and in the one before.
 	lead        [2]int
@@ -29,11 +29,13 @@ type unseenTime struct {
 	full        bool // a whole period has been counted, so no one sender is ahead just for being first
 }
 
-// unseenSoFar is where a new leader takes the doubt over. No entry says when the leap was last disputed, so a hold of the watermark begins anew.
+// unseenSoFar is where a new leader takes the doubt over.
 func (s *Shard) unseenSoFar(now time.Duration) unseenTime {
 	u := unseenTime{leap: s.ledger.Leap(), offset: s.ledger.Closed() - millis(s.lastSeen), countedFrom: now}
-	if s.ledger.WatermarkBound() < s.ledger.Closed() {
-		u.dispute(u.offset + millis(now))
+	if u.leap != nil && s.ledger.WatermarkBound() < s.ledger.Closed() {
+		u.foundHeld = s.ledger.Closed()
+	} else if u.leap != nil { // the hold is over
+		s.disputes.begin(u.leap)
 	}
 	return u
 }
@@ -60,9 +62,9 @@ func (u *unseenTime) advance(last, commit event.Millis, now time.Duration) {
 }
 
 // hearEvents counts each event for whichever time is nearer to its own: the log's, or what that would be without the leap.
-func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
+func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) (disputedAt event.Millis) {
 	if u.leap == nil {
-		return
+		return 0
 	}
 	halfway := u.offset + millis(now) - event.Millis(u.leap.ByMs/2)
 	for i := range spans {
@@ -72,17 +74,10 @@ func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) {
 			u.lead[0] += int(s.Count)
 		default:
 			u.lead[0] -= int(s.Count)
-			u.dispute(u.offset + millis(now))
+			disputedAt = u.offset + millis(now)
 		}
 	}
-}
-
-func (u *unseenTime) dispute(at event.Millis) { u.disputed = max(u.disputed, at) }
-
-// holdsWindows reports whether an entry's watermark leaves the leap out. Nothing would confirm a true outage
-// to an idle cluster, so the clocks are believed once no event has disputed them for timing.LeapHold.
-func (u *unseenTime) holdsWindows(commit event.Millis) bool {
-	return u.leap != nil && commit-max(event.Millis(u.leap.ToMs), u.disputed) < millis(timing.LeapHold)
+	return disputedAt
 }
 
 // hearReplica takes the seenTime of any replica, of any log of either region.
@@ -98,10 +93,11 @@ func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	l.unseen.advance(l.tip.Closed(), event.Millis(p.Closed), now)
 	if l.shown.inherited != nil {
 		l.unseen.leap, l.shown.inherited = l.shown.inherited, nil
-		l.unseen.dispute(event.Millis(p.Closed))
+	} else if l.unseen.leap != nil && l.unseen.leap != before {
+		l.disputes.begin(l.unseen.leap)
 	}
 	l.unseen.hearReplica(l.seenTime(), now)
-	l.unseen.dispute(l.tip.TwinLast().Events) // or the twin would have ended the doubt
+	l.inferDisputes(event.Millis(p.Closed), now)
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
 		l.unseen.leap = nil
 		p.LeapTrusted = true
@@ -140,9 +136,7 @@ func (s *Shard) tellDoubt(answer *shardpb.Knock) {
 	if leap := s.ledger.Leap(); event.Millis(leap.GetToMs()) > s.ledger.Ownership().RestoredAt() {
 		answer.Leap = leap
 	}
-	if s.leader != nil {
-		answer.DisputedMs = int64(s.leader.unseen.disputed)
-	}
+	answer.DisputedMs = int64(s.disputes.last)
 }
 
 // hearDoubt takes such an answer.
@@ -154,6 +148,5 @@ func (s *Shard) hearDoubt(answer *shardpb.Knock) {
 	}
 	if s.leapInDoubt() {
 		s.leader.unseen.hearReplica(event.Millis(answer.SeenMs), s.env.Uptime())
-		s.leader.unseen.dispute(min(event.Millis(answer.DisputedMs), s.ledger.Closed()))
 	}
 }

@@ -2225,7 +2225,7 @@ type Knock struct {
 	SeenMs int64 `protobuf:"varint,7,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
 	// In an answer within a region: the time that the twin last agreed with, carried on by the replica's uptime.
 	AgreedMs int64 `protobuf:"varint,8,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`
-	// In a leader's answer: the latest commit time at which an event, of any log, bore the time from before a leap.
+	// The latest commit time at which an event, of any log, bore the time from before a leap. A time within the leap says that none has.
 	DisputedMs int64 `protobuf:"varint,9,opt,name=disputed_ms,json=disputedMs,proto3" json:"disputed_ms,omitempty"`
 	// In an answer: the leap that the log has in doubt, for one that is being added or refilled.
 	Leap          *leasepb.Leap `protobuf:"bytes,10,opt,name=leap,proto3" json:"leap,omitempty"`
