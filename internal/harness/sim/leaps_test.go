@@ -142,6 +142,16 @@ func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
 			}
 			east.killInTurn()
 		},
+		"every process restarts in a cut": func(r *run, east, _ *region) {
+			heal := cutRegions(east, 0)
+			for range 5 {
+				r.pass(15 * time.Second)
+				east.sendDatedTo(0, 0)
+			}
+			r.restartEveryProcess()
+			r.pass(timing.LeapHold - 45*time.Second)
+			heal()
+		},
 		"logs are added": func(r *run, _, _ *region) {
 			r.beginGrowth()
 			r.pass(time.Minute)
@@ -165,6 +175,8 @@ func TestNoNewLeaderOrLogProlongsTheHoldOfAnIdleCluster(t *testing.T) {
 		happen func(r *run, east *region)
 	}{
 		"leaders change":          {timing.LeapHold / 2, func(_ *run, east *region) { east.killInTurn() }},
+		"every process restarts":  {timing.LeapHold + 15*time.Second, func(r *run, _ *region) { r.restartEveryProcess() }},
+		"a new leader was behind": {timing.LeapHold / 2, func(_ *run, east *region) { east.loseTheLeaderInAPause() }},
 		"logs are added in it":    {timing.LeapHold / 2, func(r *run, _ *region) { r.beginGrowth() }},
 		"logs are added after it": {timing.LeapHold + 15*time.Second, func(r *run, _ *region) { r.beginGrowth() }},
 	} {
@@ -196,6 +208,26 @@ func (r *run) cutAllPowerFor(outage time.Duration) {
 		r.After(outage, n.hold())
 	}
 	r.pass(outage)
+}
+
+func (r *run) restartEveryProcess() {
+	for _, g := range r.regions {
+		g.restartWithClocksMoved(0)
+	}
+}
+
+// loseTheLeaderInAPause has the followers get its last entries seconds late.
+func (g *region) loseTheLeaderInAPause() {
+	lost := g.leader()
+	for _, n := range g.nodes {
+		if n != lost {
+			n.Freeze(timing.Stuck)
+		}
+	}
+	g.run.pass(2 * timing.Heartbeat)
+	lost.Kill()
+	g.run.pass(2 * timing.Stuck)
+	lost.start()
 }
 
 func (g *region) killInTurn() {

@@ -38,8 +38,9 @@ func (s *Shard) hearDisputes(knock *shardpb.Knock) {
 
 // inferDisputes notes those that nobody has told of.
 func (l *leader) inferDisputes(commit event.Millis, now time.Duration) {
-	l.disputes.note(l.tip.TwinLast().Events) // or the twin would have ended the doubt
-	if l.disputes.missed(&l.unseen) && now-l.ledAt > timing.Gone {
+	if !l.disputes.missed(&l.unseen) {
+		l.disputes.note(l.tip.TwinLast().Events) // or the twin would have ended the doubt
+	} else if now-l.ledAt > timing.Gone {
 		l.disputes.note(commit) // no replica in reach remembers
 	}
 }

@@ -19,6 +19,7 @@ import (
 type shownTime struct {
 	offset  event.Millis // less Uptime
 	seen    event.Millis // likewise, by the stricter rule of unseen.go
+	reached event.Millis // likewise, the furthest that the log itself has been, in doubt or not
 	stored  event.Millis // likewise, of the last entry that was on the disk at the start. A mark adds the outage to that time
 	askedAt time.Duration
 	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up

@@ -90,6 +90,9 @@ func (u *unseenTime) hearReplica(seen event.Millis, now time.Duration) {
 // noteLeap puts the leap that is in doubt, if any, in an entry.
 func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	before := l.unseen.leap
+	if before != nil { // seenTime is behind it, and can't tell a further leap from catching up
+		l.unseen.offset = max(l.unseen.offset, l.shown.reached)
+	}
 	l.unseen.advance(l.tip.Closed(), event.Millis(p.Closed), now)
 	if l.shown.inherited != nil {
 		l.unseen.leap, l.shown.inherited = l.shown.inherited, nil
@@ -118,7 +121,9 @@ func (s *Shard) keepSeenTime() {
 	} else if s.shown.inherited == nil && !s.leapInDoubt() {
 		seen = max(seen, s.ledger.Closed())
 	}
-	s.shown.seen = seen - millis(s.env.Uptime())
+	uptime := millis(s.env.Uptime())
+	s.shown.seen = seen - uptime
+	s.shown.reached = min(max(s.shown.reached+uptime, s.ledger.Closed()), s.env.Now()) - uptime
 }
 
 // leapInDoubt reports whether this replica leads a log that has followed a leap which nothing has confirmed.
