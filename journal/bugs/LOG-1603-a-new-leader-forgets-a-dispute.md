@@ -8,6 +8,6 @@
 
 **Fix.** A leader that finds the watermark held back begins the hold anew. To wait for another log's word would leave its first entries unheld.
 
-**Cost.** In an idle cluster after a true outage, a change of leader during the hold leaves windows `partial` for another 2.5 minutes.
+**Cost.** In an idle cluster after a true outage, a change of leader during the hold leaves windows `partial` for another 2.5 minutes. The fix of [LOG-2052](LOG-2052-added-logs-bring-back-a-lapsed-hold.md) has since removed that cost.
 
 **Test.** One case of `TestNoNewLeaderOrLogEndsTheDoubtOfALeap` fails without the fix.

@@ -38,10 +38,14 @@ func (s *Shard) hearDisputes(knock *shardpb.Knock) {
 
 // inferDisputes notes those that nobody has told of.
 func (l *leader) inferDisputes(commit event.Millis, now time.Duration) {
+	answered := now-l.ledAt > timing.Gone // by every replica in reach
+	if answered {
+		l.unseen.foundHeld = 0 // bound.go has another reason to hold a watermark
+	}
 	if !l.disputes.missed(&l.unseen) {
 		l.disputes.note(l.tip.TwinLast().Events) // or the twin would have ended the doubt
-	} else if now-l.ledAt > timing.Gone {
-		l.disputes.note(commit) // no replica in reach remembers
+	} else if answered {
+		l.disputes.note(commit) // none remembers
 	}
 }
 
