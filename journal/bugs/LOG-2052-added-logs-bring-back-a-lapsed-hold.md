@@ -1,11 +1,34 @@
-# LOG-2052: Added logs bring back a hold that had lapsed
+# LOG-2052: Added logs brought back a hold that had lapsed
 
-**Open.** Found by a check of the fixes at 86192627, on real processes. The fix for LOG-1602 and LOG-1603 caused it, and stays, as those were wrong answers.
+**Fixed. Found by** a check of the fixes at 86192627, on real processes. The fix for LOG-1602 and LOG-1603 caused it.
 
-**How it shows.** An idle cluster's windows were whole 2.5 minutes after an outage, and partial again once logs were added.
+**How it showed.** An idle cluster's windows were whole 2.5 minutes after an outage, and partial again once logs were added.
+The idle cluster of `TestAStepOfEveryClockIsFollowed` was still partial after 3 minutes.
 
-**Cause**, by reading. shard/unseen.go disputes an inherited leap as of the present, and spreads that to every log. No fix has been tried.
+**Causes.**
 
-**Test.** Its script in test/openbugs/upgrades.
+1. Only leaders knew when an event had last disputed the leap. A new leader or log assumed that one just had, and told every other log so.
+2. A new leader that had got its last entries over 2 s late took the delay for a further leap, which has its own hold. Without a leap in doubt, `seenTime` prevents that.
 
-`TestAStepOfEveryClockIsFollowed`, which passed at 503877a2, is marked too: its idle cluster was still partial after 3 minutes. Probably leaders moved to its new nodes, and each began the hold anew.
+**Fix** (`log/shard/disputes.go`).
+
+1. Every replica remembers the last dispute, from the knocks that leaders send anyway. A new leader or log goes on from that.
+   One that has been told nothing, or too little to explain a held watermark, holds its own until it is told, and spreads no guess.
+2. A further leap counts from the furthest time that the replica has seen its log at, carried on by its uptime.
+
+The hold begins anew only if no replica in reach remembers anything after 10 s, as when every process of both regions restarts during it. No disk says when the last dispute was.
+
+**Options that failed.**
+
+- To begin anew whenever a held watermark stays unexplained. An added log's first entry can be held by the bound of `bound.go` alone, and one seed of six changed its leader just then.
+- To count the twin's last events as having been told. They say nothing of the region's own, so this was dropped.
+
+**Why the hold itself stays.** At 263c8dce an idle cluster's windows were whole some seconds after a step of every clock. That can't hold together with [LOG-5](LOG-5-clocks-ahead-at-start.md)'s fix.
+In one run the machines were paused for 28 s. In another their clocks wrongly stepped by 28 s. Until an event comes, every node sees the same in both, so a window that is whole in the first is whole in the second, where it ends in the future.
+To hold only after a dispute is too late, since a watermark can't go back.
+
+**Tests.** `TestNoNewLeaderOrLogProlongsTheHoldOfAnIdleCluster`: three cases fail without the first fix, and "a new leader was behind" without the second.
+`TestNoNewLeaderOrLogEndsTheDoubtOfALeap` has a new case in which every replica forgets. `TestAStepOfEveryClockIsFollowed` is again as at 263c8dce.
+
+**Cost.** `Knock.disputed_ms` is now also in questions, and in followers' answers. There is no new message, and nothing on disk.
+LOG-5's cost remains: the step is followed after 157 s of the test's 180, also under the race detector on busy cores. Timers make up 155 s of that.
