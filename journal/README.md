@@ -146,6 +146,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [promises-tenth](runs/promises-tenth.md) | The verdict on each promise at 43efeeb6, with gaps judged |
 | [orders](runs/orders.md) | The scripts of the bugs of orders, and a load through a cut and a takeover |
 | [checks-of-version-5](runs/checks-of-version-5.md) | What each check of the fixes found, the seeds, and what the fixes cost |
+| [upgrades-to-version-5](runs/upgrades-to-version-5.md) | Upgrades and restores from each earlier version, with Kafka and half-sent files |
 | [promises-ninth](runs/promises-ninth.md) | The verdict on each promise at 6dc3156d, with upgrades, installs, full disks, Kafka and both clients |
 | [last-faults](runs/last-faults.md) | Chaos and the simulator, after the last fixes |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | What the fixes since 03d6772 cost in CPU |
