@@ -8,7 +8,7 @@ A record that version 4 has stored would then count again, or clash between the 
 | what | how its reading is known | stored |
 |---|---|---|
 | A topic | It is mended only if version 5 was the first to read it, or has changed its identities | `reading: 5` in its stored scheme and its offsets' metadata. Version 4 drops the field if it writes there, which is right |
-| A mirror, or a file of copies | It follows a topic that has the same identity | The claim `reading 4 of DIGEST`, which that topic's connectors renew, or the scheme that version 4's own announce |
+| A mirror, or a file of copies | It follows a topic that has the same identity | The claim `reading 4 of DIGEST`, which that topic's connectors renew, or the scheme that version 4's own announce, unless a source has claimed `reading 5 of DIGEST` ([CONN-1754](bugs/CONN-1754-a-refused-source-makes-send-count-twice.md)) |
 | A new topic whose records version 4 sent from a file | As a file by its fields | Nothing |
 | A file by its places | The reading that gives the stored batches' digests | Nothing |
 | A file by its fields | A record keeps its old name if the cluster has that page of that source. One that is refused is tried with its old content | Nothing |

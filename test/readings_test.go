@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"cmp"
 	varint "encoding/binary"
 	"fmt"
@@ -235,6 +236,10 @@ func TestVersion4BeginsNoTopicWhoseRecordsItMightCountAgain(t *testing.T) {
 		out, err := exec.CommandContext(r.cluster.patiently(), old, r.sourceArgs(flags...)...).CombinedOutput()
 		must(r.t, unless(err != nil && strings.Contains(string(out), "upgrade this Kafka source"), "it ends with %v:\n%s", err, out))
 	}
+	record := func(r *rides, second int) []byte {
+		return fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1, "began": "2026-01-01T18:30:%02d.250Z"}`, r.timeMs, r.cell, second)
+	}
+	write := func(r *rides, value []byte) { r.write([]*kgo.Record{{Topic: r.topic, Value: value}}) }
 	together(t, map[string]func(*testing.T){
 		"another mapping": func(t *testing.T) {
 			k := newCopied(t, startCluster(t, "--ranges", "8"))
@@ -252,12 +257,37 @@ func TestVersion4BeginsNoTopicWhoseRecordsItMightCountAgain(t *testing.T) {
 			r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
 			mirror := newRides(t, r.cluster, b, 1)
 			mapping := fileWith(t, "m.yaml", copiedMapping+"identity: {id: began, name: rides}")
-			for _, topic := range []*rides{r, mirror} {
-				topic.write([]*kgo.Record{{Topic: topic.topic, Value: fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1, "began": "2026-01-01T18:30:00.250Z"}`, r.timeMs, r.cell)}})
-			}
-			r.readBy(1, r.source("--mapping", mapping))
+			write(r, record(r, 0))
+			write(mirror, record(r, 0))
+			running := r.source("--mapping", mapping)
+			r.readBy(1, running)
 			refused(mirror, "--mapping", mapping)
 			r.counted(1)
+
+			// What the refused source has left changes the spelling of neither a file nor its successor.
+			r.cluster.run("send", fileWith(t, "copy.ndjson", string(record(r, 1))+"\n"), "--mapping", mapping, "--region", east)
+			write(r, record(r, 1))
+			running.reports(`records_total\{outcome="duplicate"`, 1)
+			write(mirror, record(r, 2))
+			r.readBy(3, mirror.source("--mapping", mapping))
+			write(r, record(r, 2))
+			write(r, record(r, 3))
+			r.readBy(4, running)
+		},
+		"it has begun before a record is respelt": func(t *testing.T) {
+			b, _ := fakeBroker(t)
+			r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
+			mirror := newRides(t, r.cluster, b, 1)
+			mapping := fileWith(t, "m.yaml", copiedMapping+"identity: {id: began, name: rides}")
+			write(r, bytes.Replace(record(r, 0), []byte(".250"), nil, 1)) // which both versions spell alike
+			first := r.source("--mapping", mapping)
+			r.readBy(1, first)
+			first.stop()
+			write(mirror, record(r, 1))
+			r.readBy(2, mirror.sourceOf(old, "--mapping", mapping))
+			write(r, record(r, 2))
+			fails(t, "another topic keeps version 4's reading", r.sourceArgs("--mapping", mapping)...)
+			r.counted(2)
 		},
 	})
 }

@@ -20,5 +20,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | d7c1b16d | Reads of windows ask another node's clock. It fails one of the gateway's tests, and costs a small cluster 20 to 47% more CPU | [REC-51](../bugs/REC-51-a-paused-node-calls-old-windows-whole.md) |
 | [REC-18-join-two-fields](REC-18-join-two-fields.patch) | 58e93a05 | Refuses long rows of a CSV that all fit with two fields joined. It refuses sound files too | [REC-18](../bugs/REC-18-two-guesses.md) |
-| [CONN-1754-refuse-the-announcement](CONN-1754-refuse-the-announcement.patch) | bacfdcc3 | The nodes refuse an excluded announcement of version 4's Kafka source. CONN-1753 still shows | [CONN-1754](../bugs/CONN-1754-a-refused-source-makes-send-count-twice.md) |
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |

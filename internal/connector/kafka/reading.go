@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -38,6 +39,24 @@ func (s *session) readingOfIdentity(ctx context.Context) (int, error) {
 		}
 	}
 	return mendedReading, nil
+}
+
+// storedReading is for a topic whose stored scheme has version 4's reading. That version stores one before the nodes can refuse it,
+// so a topic of which it has read nothing follows one that is respelt.
+func (s *session) storedReading(ctx context.Context) (int, error) {
+	if s.decoder.Identity == nil {
+		return 0, nil
+	}
+	if respelt, err := stored.RespeltClaim(s.decoder.Identity).Made(ctx, s.Cluster); !respelt {
+		return 0, err
+	}
+	beginnings, beginningsErr := s.offsetsAt(ctx, s.fromMs())
+	progress, err := s.progress(ctx)
+	hasRead := func(r groupOffset) bool { return r.stamp.Scheme != "" || r.At > beginnings[r.Partition] }
+	if err = cmp.Or(err, beginningsErr); err != nil || slices.ContainsFunc(progress, hasRead) {
+		return 0, err
+	}
+	return s.readingOfIdentity(ctx)
 }
 
 func (s *session) useReading(reading int) {
@@ -79,13 +98,8 @@ func (s *session) keepNames(ctx context.Context, d *decoded) error {
 		doubted[i], respelt[r] = r.Former, true
 	}
 	if anyRespelt && !kept {
-		if err := s.checkNoneKeepsVersion4(ctx); err != nil {
+		if err := s.claimSpelling(ctx); err != nil {
 			return err
-		} else if !s.respells {
-			s.respells = true
-			if err := stored.Store(ctx, s.Cluster, stored.ExcludeAll()...); err != nil {
-				return err
-			}
 		}
 	}
 	former, err := stored.FormerPages(ctx, s.Cluster, s.decoder.Shapes, respelt, kept)
@@ -96,9 +110,28 @@ func (s *session) keepNames(ctx context.Context, d *decoded) error {
 	return err
 }
 
+// claimSpelling must succeed before a record is sent under another name than version 4 gives it.
+func (s *session) claimSpelling(ctx context.Context) error {
+	err := s.checkNoneKeepsVersion4(ctx)
+	if err != nil || s.respells {
+		return err
+	}
+	if err = stored.Store(ctx, s.Cluster, stored.RespeltClaim(s.decoder.Identity)); err == nil {
+		err = stored.Store(ctx, s.Cluster, stored.ExcludeAll()...)
+	}
+	s.respells = err == nil
+	return err
+}
+
 // checkNoneKeepsVersion4 fails if another topic has that reading under the same identity, since either might be the first to send a record.
-func (s *session) checkNoneKeepsVersion4(ctx context.Context) error {
-	if rival, err := stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster); !rival {
+func (s *session) checkNoneKeepsVersion4(ctx context.Context) (err error) {
+	var rival bool
+	if s.respells { // so no announcement counts
+		rival, err = stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster)
+	} else {
+		rival, err = stored.KeepsVersion4(ctx, s.Cluster, s.decoder.Mapping, s.Prefix)
+	}
+	if !rival || err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: under the identity %q another topic keeps version 4's reading, which spells these records' names otherwise, so copies would count twice. "+

@@ -95,6 +95,7 @@ func (s *session) ownScheme() namedScheme {
 func (s *session) schemeClaims() []stored.Claim {
 	claims := registeredSchemes.Member(s.ownScheme().encode())
 	if s.respells {
+		claims = append(claims, stored.RespeltClaim(s.decoder.Identity))
 		return append(claims, stored.ExcludeAll()...)
 	}
 	return append(claims, stored.ExcludeOthers(scheme{By: s.scheme.By, Events: s.scheme.Events}.String())...)

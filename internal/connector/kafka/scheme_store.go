@@ -160,6 +160,11 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		}
 	}
 	next := was
+	if claimed && was.Reading != mendedReading && s.standing != running {
+		if next.Reading, err = s.storedReading(ctx); err != nil {
+			return update, err
+		}
+	}
 	switch {
 	case was.By == "" && s.ReplacesIdentity != "": // a mirror that is first read now
 		next.scheme, next.NotBeforeMs = s.scheme, s.firstFromMs
@@ -197,7 +202,7 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		return update, err
 	}
 	first.ByPrefix[s.Prefix] = next
-	update.changed = !slices.Equal(next.Groups, was.Groups) || !claimed || next.String() != was.String()
+	update.changed = !slices.Equal(next.Groups, was.Groups) || !claimed || next.String() != was.String() || next.Reading != was.Reading
 	return update, nil
 }
 
