@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const pagesPerRequest = 1024
@@ -26,7 +28,7 @@ func (c *Client) ListBatchesAt(ctx context.Context, source string, firstSeq uint
 
 func (c *Client) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
 	shard := event.ShardOf(req.Source, req.Page<<event.PageBits, c.Shards())
-	return ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.ListBatchesResponse, error) {
+	return askLog(ctx, c, int(shard), func(ctx context.Context, n *node) (*apiv1.ListBatchesResponse, error) {
 		return message(n.api().ListBatches(ctx, connect.NewRequest(req)))
 	})
 }
@@ -49,11 +51,32 @@ func (c *Client) ReservePages(ctx context.Context, source string, pages ...uint6
 	}
 	for some := range slices.Chunk(batches, pagesPerRequest) {
 		shard := event.ShardOf(source, some[0].FirstSeq, c.Shards())
-		if _, err := ask(ctx, c, shardRoute(int(shard)), 0, func(ctx context.Context, n *node) (*apiv1.SendResponse, error) {
+		if _, err := askLog(ctx, c, int(shard), func(ctx context.Context, n *node) (*apiv1.SendResponse, error) {
 			return message(n.api().Send(ctx, connect.NewRequest(&apiv1.SendRequest{Batches: some})))
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// askLog is ask for lists and reservations, which come in long chains. Once one has waited out the own region's turn,
+// the next ones begin with the twin's, for as long as a node may hold a request.
+func askLog[T any](ctx context.Context, c *Client, shard int, do call[T]) (value T, err error) {
+	until := &c.twinFirstUntil[shard%len(c.twinFirstUntil)]
+	var skipped time.Duration
+	if end := until.Load(); end != nil && time.Now().Before(*end) {
+		skipped = twinAfter
+	}
+	err = c.retry(ctx, func(failing time.Duration) (err error) {
+		var from target
+		value, from, err = race(ctx, c, c.plan(shardRoute(shard), skipped+failing), 0, do)
+		if err == nil && from.region == c.Region() {
+			until.Store(nil)
+		} else if err == nil && failing >= twinAfter {
+			until.Store(new(time.Now().Add(timing.Stuck)))
+		}
+		return err
+	})
+	return value, err
 }

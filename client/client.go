@@ -131,6 +131,8 @@ type Client struct {
 	racingReads atomic.Int64  // see maxRacingReads
 	openParts   atomic.Int64  // see maxOpenParts
 
+	twinFirstUntil [64]atomic.Pointer[time.Time] // by shard; see askLog
+
 	zoneOwners sync.Map // the region that last answered for each zone, of which there are 41,162
 
 	mu    sync.Mutex
