@@ -114,7 +114,7 @@ class RefusedTest(unittest.TestCase):
 
 class DecodeTest(unittest.TestCase):
     def test_a_policys_versions_are_ints_and_its_text_stays_text(self):
-        text = {"target": "2", "set_by": "007"}
+        text = {"target": "2", "set_by": "007", "first_id": "0000000020270109"}
         policy = _decode(json.dumps({"version": "9", "replaces": ["7", str(2**63 + 1)], **text}))
         self.assertEqual(policy, {"version": 9, "replaces": [7, 2**63 + 1], **text})
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,6 +145,7 @@ It refuses a span that has not ended.`,
 		if e.Zone, err = parseZone(*place, e.Cluster.Resolution()); err != nil {
 			return err
 		}
+		summary := outputBeside(cmd, args[0])
 		var done export.Progress
 		err = writeWhole(args[0], func(out io.Writer) (err error) {
 			done, err = e.Write(cmd.Context(), out)
@@ -160,10 +162,21 @@ It refuses a span that has not ended.`,
 		for _, gap := range done.Gaps {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The file may lack publications of %s from %s to %s, which is a declared gap.\n", gap.Region, dateAndTime(gap.AfterMs), dateAndTime(gap.ThroughMs))
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
+		fmt.Fprintf(summary, "Wrote %s publications to %s.\n", humanize.Comma(done.Rows), args[0])
 		return err
 	}
 	return cmd
+}
+
+// outputBeside returns standard output, or standard error if a path names standard output.
+func outputBeside(cmd *cobra.Command, path string) io.Writer {
+	if out, isFile := cmd.OutOrStdout().(*os.File); isFile {
+		ours, ourErr := out.Stat()
+		if named, err := os.Stat(path); ourErr == nil && err == nil && os.SameFile(ours, named) {
+			return cmd.ErrOrStderr()
+		}
+	}
+	return cmd.OutOrStdout()
 }
 
 func exportProgress(cmd *cobra.Command) func(export.Progress) {

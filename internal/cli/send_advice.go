@@ -20,7 +20,7 @@ func sendAgain(command []string, flags *pflag.FlagSet, load trace.Load, result t
 	if load.Replay && !flags.Changed("start") {
 		words = append(words, "--start", load.Start.Format(time.RFC3339Nano))
 	}
-	if byPlace := load.Mapping.Identity == nil || load.Replay; byPlace && !flags.Changed("source") {
+	if byPlace := load.Mapping.Identity == nil || load.Replay; byPlace && load.Source == "" {
 		words = append(words, "--source", result.Source)
 	}
 	for i, word := range words {
