@@ -51,6 +51,8 @@ func (r *refusalCache) recall(p *Part, now time.Time) *refusal.Error {
 	case !ok || throttled && last.client != p.Client:
 	case now.Before(last.until):
 		return last.refused
+	case now.Sub(last.until) > timing.Silence: // no request is waiting, and the cause may be long gone
+		delete(r.byShard, keyOf(p))
 	case !throttled: // this request is the probe; a leader's queue must be refilled by more than one
 		last.until = now.Add(RefusalTTL)
 		r.byShard[keyOf(p)] = last
