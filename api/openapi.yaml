@@ -2124,7 +2124,7 @@ components:
                     description: The latest clash, in words.
                 pairing:
                     type: string
-                    description: '"pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding", "twin_lost" or "both_empty".'
+                    description: '"pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding", "twin_lost", "both_empty" or "after_backup" (a restore took the log back).'
                 superseded:
                     type: boolean
                     description: The log is refused as it is from before a rebuild. It gives the other region what it holds, and must then start over. From the leader only.

@@ -939,7 +939,7 @@ type ShardStatus struct {
 	IdentityClashes uint64 `protobuf:"varint,14,opt,name=identity_clashes,json=identityClashes,proto3" json:"identity_clashes,omitempty"`
 	// The latest clash, in words.
 	LastClash string `protobuf:"bytes,15,opt,name=last_clash,json=lastClash,proto3" json:"last_clash,omitempty"`
-	// "pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding", "twin_lost" or "both_empty".
+	// "pairing", "paired", "refused" or "stranded" (this region needs a rebuild), "rebuilding", "twin_lost", "both_empty" or "after_backup" (a restore took the log back).
 	Pairing string `protobuf:"bytes,16,opt,name=pairing,proto3" json:"pairing,omitempty"`
 	// The log is refused as it is from before a rebuild. It gives the other region what it holds, and must then start over. From the leader only.
 	Superseded bool `protobuf:"varint,48,opt,name=superseded,proto3" json:"superseded,omitempty"`

@@ -32,13 +32,16 @@ func (a *assessment) checkGrowth() {
 // added after the backup that its cluster has been restored from. first is the status of log 0.
 func Uncounted(replica, first *apiv1.ShardStatus) bool {
 	unread := first.CountedShards != 0 && replica.Shard >= first.CountedShards
-	return unread && (replica.LostEntries || replica.Pairing == "twin_lost" && replica.TrimmedMs != 0)
+	return replica.Pairing == "after_backup" || unread && (replica.LostEntries || replica.Pairing == "twin_lost" && replica.TrimmedMs != 0)
 }
 
 // checkUncounted keeps such a log out of the status, which would otherwise advise going on from it.
 func (a *assessment) checkUncounted(log *apiv1.ShardStatus, replicas []*apiv1.ShardStatus) bool {
-	if log.Shard == 0 || !Uncounted(log, a.status.Shards[0]) {
+	if log.Shard == 0 {
 		return false
+	}
+	if first := a.status.Shards[0]; !Uncounted(log, first) { // a log 0 that is stopped by the wrong disks can't tell yet
+		return log.Added && log.Pairing == "twin_lost" && !led(first) && (first.LostEntries || len(first.LaterHistoryOn) > 0)
 	}
 	var nodes []string
 	for _, s := range replicas {
@@ -46,8 +49,12 @@ func (a *assessment) checkUncounted(log *apiv1.ShardStatus, replicas []*apiv1.Sh
 			nodes = append(nodes, s.Node)
 		}
 	}
+	keep := a.takeBack(nodes...) + " counts its events, or to give them up,"
+	if led(log) { // its replicas set nothing aside
+		keep = "have senders resend what they sent since the backup, and"
+	}
 	a.add(degraded, fmt.Sprintf("shard %d: the log on %s is none of those that this cluster reads, as on a disk from after the backup that was restored", log.Shard, list(nodes)),
-		fmt.Sprintf("if there was a restore, %s counts its events, or to give them up, stop those nodes, move log/%d out of their data directories, and start them; "+
-			"otherwise start every node on its own disk", a.takeBack(nodes...), log.Shard))
+		fmt.Sprintf("if there was a restore, %s stop all those nodes, move log/%d out of their data directories, and start them; "+
+			"otherwise start every node on its own disk", keep, log.Shard))
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,5 +147,48 @@ func returnWithALog(t *testing.T, addedAgain, oneDown bool) {
 				r.fail(fmt.Errorf("the %v has the totals %v (%v)", g.id, got.Shards, err))
 			}
 		}
+	})
+}
+
+// LOG-2251
+func TestMostOfARegionsLaterDisksBringNoAddedLogBack(t *testing.T) {
+	scenario(t, 1, func(s *shape) { fourRanges(s); s.cluster.Shards = 1; s.growth = 1 }, func(r *run, east, west *region) {
+		startTwoOn := func(disks map[*server]diskCopy) {
+			for _, n := range west.nodes[1:] {
+				n.Kill()
+				n.restore(diskCopy{image: disks[n].image})
+			}
+			for _, n := range west.nodes[1:] {
+				n.start()
+			}
+			r.pass(15 * time.Second)
+			for _, g := range r.regions {
+				if status := g.status(); status.NeedsRebuild || strings.Contains(status.String(), "region rebuild east") || status.Shards[0].CountedShards > 1 {
+					r.fail(fmt.Errorf("the %v counts %d logs, and says %v", g.id, status.Shards[0].CountedShards, status.Problems))
+				}
+			}
+		}
+		backup, plans := east.copyEveryDisk(), slices.Clip(east.plans)
+		r.growTo(2)
+		r.settle()
+		later := west.copyEveryDisk()
+		east.plan, east.plans, east.seat = plans[len(plans)-1], plans, nil
+		east.restoreFrom(backup)
+		for _, n := range west.nodes[1:] {
+			n.Kill()
+		}
+		own := west.copyEveryDisk()
+		east.unattended, west.unattended = true, true
+		startTwoOn(later)
+		startTwoOn(own)
+		for _, n := range west.nodes { // as status says
+			n.Kill()
+			n.Disk.MoveAway("log", "1")
+		}
+		for _, n := range west.nodes {
+			n.start()
+		}
+		r.growTo(2)
+		r.settle()
 	})
 }

@@ -50,7 +50,23 @@ func (s *Stage) mayFound() bool {
 	return s.Plan.Local.Founding
 }
 
-// takenBack reports whether this log has yet to open, and its twin is one that a restore took back, on disks that have returned.
+// afterBackup reports whether a pairing, this log's or its twin's, is of a log that was added after the backup that log 0 goes on from.
+// It was counted before log 0's last rebuild, and is not now.
+func (s *Stage) afterBackup(p *shardpb.Pairing) bool {
+	count := s.growth.count
+	return count.GetOwn() <= uint32(s.Self().Shard) && p.GetCountedLife() != 0 && knownRebuild(p) < count.GetRebuiltAt()
+}
+
+// countLost reports whether this log was counted, and log 0 has lost that by other means than a restore.
+func (s *Stage) countLost() bool {
+	count, ours := s.growth.count, s.Applied.Pairing()
+	return ours.GetCountedLife() != 0 && count != nil && count.Own <= uint32(s.Self().Shard) && !s.afterBackup(ours)
+}
+
+// Orphaned reports whether a restore took this log back, and no twin has superseded it. Only an operator can end it.
+func (s *Stage) Orphaned() bool { return !s.peer.superseded && s.afterBackup(s.Tip.Pairing()) }
+
+// takenBack reports whether this log has yet to open, and its twin is one that a restore took back, in a region that is to be rebuilt.
 // When its turn comes, this log opens alone and supersedes the twin, so that there is a log to take the twin's tail and to refill it.
 func (s *Stage) takenBack(theirs *shardpb.Pairing) bool {
 	count := s.growth.count
@@ -83,7 +99,7 @@ func (s *Stage) AskCount() (questions []ledger.Message) {
 	// Until each twin has merged an entry of the other's, a range that loads would have no watermark, for as long as a cut lasts.
 	// Twins that can't exchange don't wait, since the rebuild that mends them needs the count.
 	firstEntriesDue := s.Exchanging() && s.peer.mismatch == "" && s.Applied.TwinSaw() == 0
-	opened := ours.GetCountedLife() != 0 || s.Applied.Open() && !twinIsPairing && !firstEntriesDue
+	opened := s.countLost() || ours.GetCountedLife() == 0 && s.Applied.Open() && !twinIsPairing && !firstEntriesDue
 	query := &shardpb.CountQuery{Ready: opened && s.Readers.AllFollow(s.History, s.Uptime())}
 	for _, node := range s.Plan.Local.LogNodes(0) {
 		questions = append(questions, ledger.Message{To: s.Self().Sibling(actor.Log, 0).At(node), Body: query})
@@ -108,7 +124,11 @@ func (s *Stage) AnswerCount(from actor.Addr, query *shardpb.CountQuery) ledger.M
 // HearCount takes log 0's answer.
 func (s *Stage) HearCount(count *shardpb.ShardCount) {
 	self := uint32(s.Self().Shard)
+	knewLost := s.countLost()
 	s.growth.count = count
+	if s.countLost() && !knewLost {
+		s.growth.askAt = 0
+	}
 	s.growth.mayPairUntil = 0
 	if count.Own == self && count.Linked {
 		s.growth.mayPairUntil = s.Uptime() + timing.Fresh

@@ -19,9 +19,10 @@ import (
 
 // What a leader may find wrong between itself and its twin, as status shows it.
 const (
-	Disowned  = "refused"
-	TwinLost  = "twin_lost"
-	BothEmpty = "both_empty"
+	Disowned    = "refused"
+	TwinLost    = "twin_lost"
+	BothEmpty   = "both_empty"
+	AfterBackup = "after_backup"
 )
 
 // peer is what a leader has heard from the other region.
@@ -118,7 +119,7 @@ func (s *Stage) mismatchWith(theirs *shardpb.Pairing) string {
 	switch {
 	case supersedes(ours, theirs):
 		return TwinLost
-	case s.takenBack(theirs):
+	case s.takenBack(theirs), s.doubtsTwin(theirs):
 		return BothEmpty
 	case supersedes(theirs, ours),
 		theirs.TwinIncarnation != ours.Incarnation && theirs.Phase != shardpb.Phase_PHASE_PAIRING && (known || !s.Tip.Open()):
@@ -129,6 +130,13 @@ func (s *Stage) mismatchWith(theirs *shardpb.Pairing) string {
 		return BothEmpty
 	}
 	return ""
+}
+
+// doubtsTwin reports whether a new added log must not believe a twin that knows another: by log 0's word, or until it has that.
+func (s *Stage) doubtsTwin(theirs *shardpb.Pairing) bool {
+	ours := s.Tip.Pairing()
+	return s.added() && ours.Phase == shardpb.Phase_PHASE_PAIRING && theirs.CountedLife != 0 && theirs.TwinIncarnation != ours.Incarnation &&
+		(s.growth.count == nil && !ours.AwaitsRefill || s.afterBackup(theirs))
 }
 
 // paired reports whether each of two logs has recorded the other's incarnation.

@@ -219,6 +219,8 @@ func (s *Stage) Describe(status *apiv1.ShardStatus, received event.Millis) {
 		status.CountedShards = max(s.Tip.Pairing().Shards, uint32(s.Cluster.Shards))
 	}
 	switch {
+	case s.Orphaned():
+		status.Pairing = AfterBackup
 	case s.peer.mismatch != "":
 		status.Pairing = s.peer.mismatch
 	case s.stranded():

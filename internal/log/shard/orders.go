@@ -32,8 +32,8 @@ func (l *leader) receiveOrder(from actor.Addr, msg *shardpb.Order) {
 			}
 			return // the answer follows an entry
 		}
-	case int(l.env.Self().Shard) >= l.view.Local.OpenShards() && l.tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING:
-		return // the log has nothing to act on yet, and the Dispatcher doesn't wait for it
+	case int(l.env.Self().Shard) >= l.view.Local.OpenShards() && (l.tip.Pairing().GetPhase() == shardpb.Phase_PHASE_PAIRING || l.recovery.Orphaned()):
+		return // the log has nothing to act on, and the Dispatcher doesn't wait for it
 	case msg.MovedMs != 0 && l.added():
 		outcome.Done = true // it has no prices
 	case known != nil:

@@ -1,24 +1,10 @@
 import os
-import shutil
 import time
 
 from kit import SetUp, say
 
 OLD = os.environ.get("EARLIER", os.path.abspath("bin/twinsurge-263c8dce"))
 FLAGS = ("--ranges", "4", "--shards", "2", "--checkpoint-every", "3s")
-
-
-def keep(c, names, where="old"):
-    for n in names:
-        shutil.copytree(c.data(n), "%s/backup-%s/%s" % (c.dir, where, n))
-
-
-def turn_up(c, names, where="old"):
-    c.kill(*names)
-    c.wipe(*names)
-    for n in names:
-        shutil.copytree("%s/backup-%s/%s" % (c.dir, where, n), c.data(n))
-    c.start(*names)
 
 
 def grow(c, n):
