@@ -6,4 +6,6 @@
 
 **Cause.** `recall` in kafka/sink.go passes over other zones' records, so it has no cursor for the nodes to refuse. It is not fixed, and no fix has been tried.
 
+**Why a refusal isn't simple.** With 263c8dce, sinks of several zones can share a topic. To refuse any record of another zone would stop them all at the upgrade. To refuse a topic that has only such records would stop a quiet zone's sink. The bookmark names a zone, but such sinks overwrite each other's.
+
 **Test.** [Its script](../../test/openbugs/kafka/CONN-2405-a-sink-changes-its-zone).

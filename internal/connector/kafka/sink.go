@@ -37,6 +37,7 @@ type Sink struct {
 	kafka  *kgo.Client
 	life   life
 	writer *writer
+	homes  homes
 	meters sinkMeters
 	ranges []position
 	gaps   gapReporter
@@ -70,7 +71,8 @@ func (s *Sink) fill(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.kafka.Close()
-	s.writer = newWriter(s.Kafka, s.Topic, s.Logger)
+	s.homes = homes{}
+	s.writer = newWriter(append(slices.Clip(s.Kafka), kgo.RecordPartitioner(s.homes.partitioner())), s.Topic, s.Logger)
 	defer s.writer.close()
 	s.extent = newExtent(s.Cluster.Ranges())
 	s.writer.wrote = s.extent.wrote
@@ -167,13 +169,22 @@ func (s *Sink) recall(record *kgo.Record) error {
 		return nil
 	}
 	s.extent.include(m, m.PublishedMs)
-	if p := &s.ranges[s.Cluster.RangeOf(cell)]; s.advance(p, m) && m.PublishedMs >= p.publishedMs {
+	s.notePlace(&s.ranges[s.Cluster.RangeOf(cell)], m, record)
+	return nil
+}
+
+// notePlace keeps the partition of a key's latest record, and the cursor of a range's.
+func (s *Sink) notePlace(p *position, m *apiv1.Multiplier, record *kgo.Record) {
+	if !s.advance(p, m) {
+		return
+	}
+	s.homes[string(keyOf(m))] = record.Partition
+	if m.PublishedMs >= p.publishedMs {
 		p.cursor, p.publishedMs = headerOf(record, "cursor"), m.PublishedMs
 		if record.Offset < s.extent.found.ends[record.Partition] {
 			p.marked = p.cursor
 		}
 	}
-	return nil
 }
 
 // multiplierOf returns nil for a record that no sink wrote. One of another --format, or of a later release, may have.
