@@ -420,3 +420,12 @@ A reader who wrote none of them judged these by reading alone.
 | `neverStartedOver` | As strict. The same commit leaves a test of leaps only its idle case |
 | `TestOpenBugsAreListed` takes a script as a mark | **Looser**: CI runs no such script |
 | The planted relay's own script | As strict. [Why the old one missed](runs/third-checks-of-version-5.md#ci-at-b66ecc81) |
+
+## The last two
+
+A reader who wrote neither judged these by their diffs.
+
+| change | verdict |
+|---|---|
+| `clocks_dates`, by publication and region | Stricter than JUDGE-1902 left it. It is still looser than at 263c8dce, by the publications that a log proposed while it was ahead |
+| CI-2501's cores | No assertion, wait, workload or check is gone. The conditions are easier, so it avoids STATE-47 and doesn't fix it |

@@ -17,3 +17,5 @@
 It is not fixed, and the trial's two pauses have not been traced.
 
 **Test.** [Its script](../../test/openbugs/upgrades/OP-2552-a-quick-roll-skips-a-handover).
+
+[A patch](../patches/OP-2552-wait-for-a-planner.patch) waits up to 1 s for a planner. Its unit test passes, but the script has not been run on it.

@@ -21,3 +21,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | d7c1b16d | Reads of windows ask another node's clock. It fails one of the gateway's tests, and costs a small cluster 20 to 47% more CPU | [REC-51](../bugs/REC-51-a-paused-node-calls-old-windows-whole.md) |
 | [REC-18-join-two-fields](REC-18-join-two-fields.patch) | 58e93a05 | Refuses long rows of a CSV that all fit with two fields joined. It refuses sound files too | [REC-18](../bugs/REC-18-two-guesses.md) |
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |
+| [OP-2552](OP-2552-wait-for-a-planner.patch) | 53437b46 | A stopping node waits up to 1 s for a planner. Not tried on the script that shows the bug | |

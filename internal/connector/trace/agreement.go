@@ -102,7 +102,7 @@ func (w way) proposeToEach(ctx context.Context) error {
 	}
 	var clients []stored.Cluster
 	for _, region := range []event.Region{event.East, event.West} {
-		reaching, cancel := context.WithTimeout(ctx, timing.Fresh)
+		reaching, cancel := context.WithTimeout(ctx, timing.Stuck)
 		defer cancel()
 		c, err := w.Dial(reaching, region)
 		if err != nil {
