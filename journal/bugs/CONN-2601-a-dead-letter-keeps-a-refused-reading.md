@@ -7,6 +7,6 @@ With no cut the count stays right, and the original's source exits.
 
 **Cause.** `storedReading` takes any committed offset for events that version 4 has sent.
 
-**Tried.** Not fixed, for lack of time.
+**Tried.** [A patch](../patches/README.md) mends the script, but may misjudge Protobuf records.
 
 **Test.** [Its script](../../test/openbugs/kafka/CONN-2601-a-dead-letter-keeps-a-refused-reading).

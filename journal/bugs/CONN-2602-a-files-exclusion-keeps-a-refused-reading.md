@@ -7,6 +7,6 @@ With no cut the count stays right, and the original's source exits.
 
 **Cause.** `send` excludes version 4 without a `RespeltClaim`, so `storedReading` keeps the reading that the refused source stored.
 
-**Tried.** Not fixed, for lack of time.
+**Tried.** [A patch](../patches/README.md) mends the script, but may misjudge Protobuf records.
 
 **Test.** [Its script](../../test/openbugs/kafka/CONN-2602-a-files-exclusion-keeps-a-refused-reading).
