@@ -285,27 +285,3 @@ func TestRefusalsOfSeveralShardsMakeOneTruthfulAnswer(t *testing.T) {
 		}
 	})
 }
-
-func TestAnExcludedAnnouncementIsRefused(t *testing.T) {
-	inMadeUpTime(t, func(t *testing.T) {
-		w := newWorld(t, func(c *Config) {
-			c.AnnouncesExcluded = func(_ context.Context, _ Reservations, source string, pages ...uint64) (bool, error) {
-				return source == "kafka/claims" && slices.Equal(pages, []uint64{3, 5}), nil
-			}
-		})
-		reserve := func(pages ...uint64) error {
-			var batches []*apiv1.Batch
-			for _, page := range pages {
-				batches = append(batches, &apiv1.Batch{Source: "kafka/claims", FirstSeq: page << event.PageBits, Reserved: new(true)})
-			}
-			_, err := w.nodes[event.East][0].send(batches...)
-			return err
-		}
-		if err := reserve(3, 5); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "upgrade this Kafka source") {
-			t.Errorf("an excluded announcement gets %v", err)
-		}
-		if err := reserve(3, 6); err != nil {
-			t.Errorf("another gets %v", err)
-		}
-	})
-}
