@@ -3,14 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/uber/h3-go/v4"
 
-	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 )
 
@@ -37,33 +33,6 @@ func parseAreas(given []string, resolution int) (areas []string, _ error) {
 		}
 	}
 	return areas, nil
-}
-
-// sameCells reports whether two lists of areas cover the same cells, however they are ordered, spelt or divided.
-func sameCells(a, b []string) bool { return maps.Equal(coarsest(a), coarsest(b)) }
-
-// coarsest returns the fewest H3 cells that cover just these areas. Zero stands for any that is malformed.
-func coarsest(areas []string) map[event.Cell]bool {
-	cells := map[event.Cell]bool{}
-	lacks := func(child h3.Cell) bool { return !cells[event.Cell(child)] }
-	for _, area := range areas {
-		cell, err := event.ParseCell(area)
-		if err != nil {
-			cell = 0
-		}
-		for cells[cell] = true; cell.Resolution() > 0; cells[cell] = true {
-			if cell = cell.Parent(cell.Resolution() - 1); slices.ContainsFunc(h3.Cell(cell).ImmediateChildren(), lacks) {
-				break
-			}
-		}
-	}
-	maps.DeleteFunc(cells, func(cell event.Cell, _ bool) (covered bool) {
-		for resolution := range cell.Resolution() {
-			covered = covered || cells[cell.Parent(resolution)]
-		}
-		return covered
-	})
-	return cells
 }
 
 func describeAreas(areas []string) string {

@@ -44,9 +44,9 @@ func TestAreasAreComparedAsSetsOfCells(t *testing.T) {
 	const parent, children = "882a100d21fffff", "892a100d203ffff 892a100d207ffff 892a100d20bffff 892a100d20fffff 892a100d213ffff 892a100d217ffff"
 	for areas, same := range map[string]bool{
 		"882A100D21FFFFF " + parent: true, children + " " + parent: true, "892a100d21bffff " + children: true,
-		children: false, "": false, parent + " nonsense": false,
+		children: false, "": false,
 	} {
-		if sameCells([]string{parent}, strings.Fields(areas)) != same {
+		if cellSetOf([]string{parent}).equals(cellSetOf(strings.Fields(areas))) != same {
 			t.Errorf("%q: want %v", areas, same)
 		}
 	}

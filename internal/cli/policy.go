@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
@@ -47,8 +48,12 @@ func newPolicySetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Add or change the rule for an area",
-		Long: `Changes the fields that you give in the rule that has exactly these areas and product. If
-there is none, it adds one: before all others, or if it is for everywhere, after those that cover less.`,
+		Long: `Changes the fields that you give, for these areas and this product, and nothing else.
+
+If no rule has exactly these areas and this product, a new one starts as a copy of the rule
+that covered them. A narrower rule, such as an airport's within a city, stays in force, and
+is named. Where another rule overlaps only in part, the overlap gets a copy of that rule
+with your change.`,
 		Example: `  twinsurge policy set --max 3 --dir /tmp/surge
   twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge`,
 		Args: cobra.NoArgs,
@@ -63,17 +68,7 @@ there is none, it adds one: before all others, or if it is for everywhere, after
 	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
 	smoothing := flags.Float64("smoothing", 0, "the weight of the neighbouring cells' targets, from 0 to 1")
 	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband", "smoothing")
-	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
-		cells, err := parseAreas(*areas, resolution)
-		r := &apiv1.Rule{Areas: cells, Product: *product}
-		if i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return r.Product == *product && sameCells(r.Areas, cells) }); i >= 0 {
-			r = rules[i]
-		} else if len(cells) == 0 {
-			i := slices.IndexFunc(rules, func(r *apiv1.Rule) bool { return len(r.Areas) == 0 && r.Product == "" })
-			rules = slices.Insert(rules, either(i < 0, len(rules), i), r)
-		} else {
-			rules = slices.Insert(rules, 0, r)
-		}
+	edit := func(r *apiv1.Rule) {
 		if flags.Changed("max") {
 			r.Max = highest
 		}
@@ -100,7 +95,23 @@ there is none, it adds one: before all others, or if it is for everywhere, after
 				r.Weights = append(r.Weights, uint32(w))
 			}
 		}
-		return rules, err
+	}
+	return editPolicy(cmd, asJSON, func(rules []*apiv1.Rule, resolution int, _ []string) ([]*apiv1.Rule, error) {
+		cells, err := parseAreas(*areas, resolution)
+		if err != nil {
+			return nil, err
+		}
+		for _, cell := range cells {
+			if _, err := event.ParseCell(cell); err != nil {
+				return nil, fmt.Errorf("--area: %w", err)
+			}
+		}
+		rules, narrower := setRule(rules, &apiv1.Rule{Areas: cells, Product: *product}, edit)
+		for _, i := range narrower {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Rule %d (%s) is narrower, so it stays in force and doesn't take this change.\n",
+				i, describeScope(rules[i].Areas, rules[i].Product))
+		}
+		return rules, nil
 	})
 }
 
@@ -192,6 +203,7 @@ func (c *connection) putPolicy(ctx context.Context, cmd *cobra.Command, here *cl
 	if err != nil {
 		return err
 	}
+	warnOfHiddenRules(cmd.ErrOrStderr(), policy.Rules)
 	defer c.warnUnlessCrossed(cmd, change{policy.SetIn, func(ctx context.Context, there *client.Client) bool {
 		inForce, err := there.Policy(ctx)
 		return err == nil && inForce.Version == policy.Version

@@ -30,9 +30,10 @@ func newPolicyCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Show what a policy would do to the present prices, without applying it",
-		Long: `Reads a file as 'policy put' does, and fails if it has a mistake. With --area, it then
-prices those cells by the file's rules, the caps in force and their present windows,
-and shows the largest changes. With --json it lists every cell that would change or fail.`,
+		Long: `Reads a file as 'policy put' does, fails if it has a mistake, and names any rule that
+can never match. With --area, it then prices those cells by the file's rules, the caps in
+force and their present windows, and shows the largest changes. With --json it lists every
+cell that would change or fail.`,
 		Example: `  twinsurge policy check policy.json --area 40.75,-73.99,3km --dir /tmp/surge`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -48,6 +49,7 @@ and shows the largest changes. With --json it lists every cell that would change
 		if err != nil {
 			return err
 		}
+		warnOfHiddenRules(cmd.ErrOrStderr(), policy.Rules)
 		cells, err := cellsOf(*areas, c.Resolution())
 		if err != nil {
 			return err
