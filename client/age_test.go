@@ -52,3 +52,16 @@ func TestAPartThatWaitedForAnotherIsPartial(t *testing.T) {
 		})
 	}
 }
+
+func TestOldWindowsArePartialEvenIfTheirNodeCallsThemWhole(t *testing.T) {
+	t.Parallel()
+	ctx, f, c := dial(t, client.Config{})
+	f.pausedMs.Store(5000)
+	const cell client.Cell = 0x892a100d2c3ffff
+	if one, err := c.Cell(ctx, cell, client.ReadOptions{}); !one.GetPartial() {
+		t.Errorf("a single read gave %v, %v", one, err)
+	}
+	if many, err := c.Cells(ctx, []client.Cell{cell, cell}, client.ReadOptions{}); err != nil || !many[0].Partial {
+		t.Errorf("a read of two gave %v, %v", many, err)
+	}
+}

@@ -54,6 +54,7 @@ type fakeCluster struct {
 
 	slowParts atomic.Bool // every read of many cells but the first takes over 2 s
 	parts     atomic.Int64
+	pausedMs  atomic.Int64 // the nodes' clocks have missed so much time
 
 	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
 	acksToLose     atomic.Int64 // so many writes are stored, and answered as if they may not be
@@ -281,7 +282,7 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 			totals.RideRequest++
 		}
 	}
-	return connect.NewResponse(&apiv1.Cell{Cell: req.Msg.Cell, Totals: totals}), nil
+	return connect.NewResponse(&apiv1.Cell{Cell: req.Msg.Cell, Totals: totals, WatermarkMs: time.Now().UnixMilli() - n.pausedMs.Load()}), nil
 }
 
 func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
@@ -333,7 +334,7 @@ func (f *fakeCluster) answerPart() int64 {
 	if f.slowParts.Load() && f.parts.Add(1) > 1 {
 		time.Sleep(2100 * time.Millisecond)
 	}
-	return time.Now().UnixMilli()
+	return time.Now().UnixMilli() - f.pausedMs.Load()
 }
 
 func (n *fakeNode) GetMultiplier(_ context.Context, req *connect.Request[apiv1.GetMultiplierRequest]) (*connect.Response[apiv1.Multiplier], error) {

@@ -205,7 +205,7 @@ func TestSecuredCluster(t *testing.T) {
 	})
 
 	t.Run("every call needs its scope", func(t *testing.T) {
-		foreign := strings.TrimSpace(run(t, "token", "--certs", elsewhere, "--scope", "write,read,admin", "stranger"))
+		foreign := strings.TrimSpace(run(t, "token", "--certs", elsewhere, "--scope", "write,read,admin", "--any-source", "stranger"))
 		for _, call := range []struct{ path, body, wrongToken string }{
 			{"/v1/events", oneEventFrom("app/x"), admin},
 			{"/v1/events", oneEventFrom("other/x"), writer},

@@ -24,6 +24,7 @@ from unittest import mock
 from twinsurge import Client, Error, Producer
 
 CELL, PRICED, OTHER, SPARE = "892a100d203ffff", "892a100d207ffff", "892a100d20bffff", "892a100d20fffff"
+NAME = "0123456789abcdef"
 PATIENCE = 180
 STREAMS = os.environ.get("TWINSURGE_STREAMS") == "true"
 
@@ -456,6 +457,33 @@ class ClusterTest(unittest.TestCase):
                 answer = pool.submit(client.multiplier, PRICED)
                 time.sleep(15)  # longer than it takes to pass over all of west
             self.assertGreaterEqual(stamp(answer.result()), stamp(taken))
+
+
+class CautionTest(unittest.TestCase):
+    """Stands in for nodes that can't be taken at their word."""
+
+    def connect(self, clusters, watermark_ms=0, **options):
+        def answer(node, call, _):
+            if call.path == "/v1/routes":
+                return {"resolution": 9, "regions": [{"name": "east", "nodes": [{"url": "http://a"}]}]}
+            return {"cells": [{"window_end_ms": 1000, "watermark_ms": watermark_ms, "partial": False}]}
+
+        def look_up(node, _):
+            return clusters[node.url] or Error("unavailable", "refused")
+
+        for patch in mock.patch("twinsurge._nodes.Node.call", answer), mock.patch("twinsurge._nodes.Node.look_up", look_up):
+            patch.start()
+            self.addCleanup(patch.stop)
+        return Client(list(clusters), timeout=0.5, **options)
+
+    def test_a_cluster_is_adopted_only_on_the_word_of_two_addresses(self):
+        with self.assertRaisesRegex(Error, NAME):
+            self.connect({"http://a": NAME, "http://b": None})
+        self.assertEqual(self.connect({"http://a": NAME, "http://b": None, "http://c": NAME}).cluster, NAME)
+        self.assertEqual(self.connect({"http://a": NAME, "http://b": None}, cluster=NAME).cluster, NAME)
+
+    def test_old_windows_are_partial_even_if_their_node_calls_them_whole(self):
+        self.assertTrue(self.connect({"http://a": NAME}, time.time() * 1000 - 5000).cell(CELL)["partial"])
 
 
 class AreaTest(unittest.TestCase):

@@ -28,14 +28,16 @@ func (byHost) RoundTrip(r *http.Request) (*http.Response, error) {
 	case "proxy":
 		return answer, nil
 	}
-	answer.Header.Set(apiv1.ClusterHeader, r.URL.Host)
+	answer.Header.Set(apiv1.ClusterHeader, r.URL.Hostname())
 	return answer, nil
 }
 
 func TestTheClusterIsLearnedFromTheGivenAddresses(t *testing.T) {
 	for _, want := range []struct{ stated, hosts, cluster, failure string }{
 		{"", "a a", "a", ""},
-		{"", "dead frozen proxy a", "a", ""},
+		{"", "dead frozen proxy a a:2", "a", ""},
+		{"", "dead frozen proxy a", "", "--cluster a"},
+		{"", "dead b b", "", "--cluster b"},
 		{"", "a proxy b", "", "two clusters"},
 		{"", "dead dead", "", "no node answers"},
 		{"b", "a b", "b", ""},
@@ -129,7 +131,7 @@ func TestAnUnsignedAnswerCountsOnlyIfTheRoutesThereAreOurs(t *testing.T) {
 type slowHost struct{ byHost }
 
 func (s slowHost) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Host == "a" {
+	if r.URL.Hostname() == "a" {
 		select {
 		case <-time.After(2 * time.Second):
 		case <-r.Context().Done():
@@ -142,8 +144,17 @@ func (s slowHost) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestOneQuickAddressDoesNotOutrunTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := New("", "")
-		if err := c.Identify(t.Context(), slowHost{}, []string{"http://a", "http://a", "http://b"}, time.Second); err == nil {
+		if err := c.Identify(t.Context(), slowHost{}, []string{"http://a", "http://a:2", "http://b"}, time.Second); !strings.Contains(fmt.Sprint(err), "two clusters") {
 			t.Errorf("cluster %s was adopted", c.Cluster())
+		}
+	})
+}
+
+func TestAStrangerIsNotAdoptedWhileMostAddressesAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New("", "")
+		if c.Identify(t.Context(), slowHost{}, []string{"http://a", "http://a:2", "http://b"}, time.Second/2) == nil || c.Cluster() != "" {
+			t.Errorf("cluster %s was adopted, on the word of one address of three", c.Cluster())
 		}
 	})
 }

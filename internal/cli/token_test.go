@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestASendersTokenMustSayWhichSourcesItMayUse(t *testing.T) {
@@ -24,12 +22,10 @@ func TestASendersTokenMustSayWhichSourcesItMayUse(t *testing.T) {
 	for flags, made := range map[string]bool{
 		"write": false, "read,write": false, "write --source-prefix=": false, "write --source-prefix=a/ --source-prefix=": false,
 		"write --source-prefix=a/": true, "write --any-source": true, "read": true,
+		"admin,write": false, "admin,write --any-source": true,
 	} {
 		if err := run(newTokenCommand(), append([]string{"holder", "--certs", dir, "--scope"}, strings.Fields(flags)...)...); (err == nil) != made {
 			t.Errorf("--scope %s: %v", flags, err)
 		}
-	}
-	if bug := known.Bug(t, "REC-31"); run(newTokenCommand(), "holder", "--certs", dir, "--scope", "admin,write") == nil {
-		bug.Errorf("--scope admin,write makes a token for every source")
 	}
 }

@@ -12,6 +12,8 @@
 
 **Tests.** `TestADeadNodesAddressGoesToAnotherClusterAndThenToTheOtherRegion` and `TestAPlainCallNamesItsClusterAndRegionAlsoThroughTheTwin` in test; those of internal/caller.
 
-**What is left has a marked test.** `TestAStrangerIsNotAdoptedWhileMostAddressesAreSilent`. A caller with no name waits only so long for the other addresses, and then takes the one answer that it has.
-
-**Why no rule mends that.** Take three addresses, of which two are silent and one answers as cluster B. Either the two are B's, in a region that is dead or cut off, or they are A's, and the third has gone to B. The caller has been told nothing else, and sees the same bytes in both cases. Promises 6 and 12 require it to go on in the first, so it goes on in the second. Waiting for most addresses would stop every client that starts in a cut, and still fail if most had gone to B. Only the cluster's name, a token or a certificate tells the two apart, and each does.
+**The second fix.** A caller with no name waited only so long for the other addresses, and then took the one answer that it had. Two silent addresses and one that answers as cluster B look the same whether B is the right cluster or not.
+So both libraries and the commands now need two different addresses to agree, unless they have the cluster's name, a token, or only one address. The error gives the name to add. A proxy's 5xx counts as silence.
+A trial required every address to answer, but then no client could start beside one dead node.
+The cost: a client with no name can't start while only one of its addresses answers. What is assumed: no two of the given addresses have gone to the same other cluster while the rest are silent.
+`TestAStrangerIsNotAdoptedWhileMostAddressesAreSilent` and Python's `CautionTest` cover it.

@@ -569,11 +569,15 @@ def _areas(area: Any) -> list:
 
 
 def _mark_aged(parts: list[dict], began: float) -> None:
-    """Marks as partial the parts that have grown stale while later ones were read. After a quick call the nodes' verdict stands, whatever this clock says."""
-    if time.monotonic() - began > _SKEW:
-        fresh_from = time.time() * 1000 - _FRESH_MS
-        for part in parts:
-            part["partial"] = part["partial"] or part["watermark_ms"] < fresh_from
+    """Marks as partial the parts that are stale by this machine's clock.
+
+    A part may have waited while later ones were read, and a node that was paused with its clocks
+    doesn't know that time has passed. After a quick call this clock is allowed to be ahead by _SKEW.
+    """
+    allowance = 0 if time.monotonic() - began > _SKEW else _SKEW
+    fresh_from = (time.time() - allowance) * 1000 - _FRESH_MS
+    for part in parts:
+        part["partial"] = part["partial"] or part["watermark_ms"] < fresh_from
 
 
 def _all_pages(query: dict, get: Callable[[str], dict]) -> dict:

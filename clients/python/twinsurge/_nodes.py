@@ -143,7 +143,12 @@ class Caller:
         return {**self._headers, **({"Twinsurge-Region": region} if region else {})}
 
     def identify(self, given: list["Node"], timeout: float) -> None:
-        """Learns the cluster from the addresses that the user gave, and fails if they disagree. If it was stated, it fails only if all are another's."""
+        """Learns the cluster from the addresses that the user gave, and fails if they disagree. If it was stated, it fails only if all are another's.
+
+        One address of several may have gone to another cluster while the rest are down. So a caller with
+        no name and no token, which any other cluster would refuse, needs two addresses to agree.
+        """
+        given = list({node.url: node for node in given}.values())
         stated, answers = self.cluster, queue.SimpleQueue()
         if not stated and len(given) == 1:
             return  # its first answer will tell
@@ -173,6 +178,8 @@ class Caller:
             raise Error("misdirected", f"no address is of cluster {stated}: {found}")
         if not stated and len(dict(named)) > 1:
             raise Error("misdirected", f"the addresses are of two clusters: {found}; leave one out, or state the cluster")
+        if not stated and "Authorization" not in self._headers and len(named) == 1:
+            raise Error("unavailable", f"no node answers to confirm that {found}; if that is the right cluster, name it with cluster={named[0][0]!r}")
         self.join(named[0][0] if named else None)
 
 
@@ -215,6 +222,8 @@ class Node:
             with contextlib.closing(self._connect(timeout)) as connection:
                 connection.request("GET", self._address.path + "/healthz")
                 response = connection.getresponse()
+                if response.status >= 500 and not response.getheader("Twinsurge-Cluster-Name"):
+                    return self._silence(f"a proxy has no node behind it: status {response.status}")
                 return response.getheader("Twinsurge-Cluster-Name") or (self._cluster_by_routes(timeout) if response.status == 200 else None)
         except (OSError, ValueError, http.client.HTTPException) as cause:
             return self._silence(cause)

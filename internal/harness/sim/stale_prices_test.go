@@ -81,8 +81,9 @@ func TestAPriceAboveItsTargetHasALaterWatermarkOnlyWhileItFalls(t *testing.T) {
 	})
 }
 
-func TestANodeThatWasPausedWithBothClocksCallsNoOldWindowWhole(t *testing.T) {
-	showBug(t, "REC-51", "calls whole", calmRegions(3, 1), func(r *run, east, _ *region) {
+// Such a node can't know that time has passed. Its watermark must stay true, so that the reader's clock can tell.
+func TestANodeThatWasPausedWithBothClocksGivesItsTrueWatermark(t *testing.T) {
+	scenario(t, 3, calmRegions(3, 1), func(r *run, east, _ *region) {
 		cells, release := east.holdStill()
 		defer release()
 		const pause = 5 * time.Second
@@ -92,8 +93,8 @@ func TestANodeThatWasPausedWithBothClocksCallsNoOldWindowWhole(t *testing.T) {
 		n.ClockError -= pause
 		now, got := r.Now()+event.Millis(n.ClockError/ms), new(replica.Reading)
 		err := n.State.Read(cells[0], now.Second()+1, got)
-		if n.ClockError += pause; err == nil && now-got.Watermarks.Least() < timing.Partial {
-			r.fail(fmt.Errorf("%s calls whole what is %d ms old", n.Name, r.Now()-got.Watermarks.Least()))
+		if n.ClockError += pause; err != nil || r.Now()-got.Watermarks.Least() < event.Millis((pause-timing.Skew)/ms) {
+			r.fail(fmt.Errorf("after a pause of %v, %s gave a watermark %d ms old (%v)", pause, n.Name, r.Now()-got.Watermarks.Least(), err))
 		}
 	})
 }

@@ -133,7 +133,7 @@ class Cluster:
             self.name = None if self.first else self.cli("init", "--new-name", addr=False).stdout.strip()
             if self.secure:
                 self.cli("certs", "--out", self.dir + "/certs", "witness", *["%s-%d" % (r, n) for r in self.nodes for n in range(1, 8)], addr=False)
-                self.tls, self.token = ssl.create_default_context(cafile=self.dir + "/certs/ca.pem"), self.new_token("admin,write")[0]
+                self.tls, self.token = ssl.create_default_context(cafile=self.dir + "/certs/ca.pem"), self.new_token("admin,write", "--any-source")[0]
                 self.env = dict(TWINSURGE_CA=self.dir + "/certs/ca.pem", TWINSURGE_TOKEN=self.token)
             self.start(*self.east, *self.west, *["witness"] * self.witness, old=self.first)
             if not self.first:
