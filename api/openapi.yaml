@@ -400,7 +400,9 @@ paths:
                     type: boolean
                 - name: notices
                   in: query
-                  description: In each second of a cut a stream has a message with unconfirmed_region, and no cell. One with Twinsurge-Keep-Alive needs this for those.
+                  description: |-
+                    In each second of a cut a stream has a message with unconfirmed_region, and no cell. One with Twinsurge-Keep-Alive needs this for those.
+                     Over gRPC and Connect, this also gives a quiet stream an empty message every 5 s, so that a proxy keeps it open.
                   schema:
                     type: boolean
             responses:

@@ -2983,6 +2983,7 @@ type WatchMultipliersRequest struct {
 	// Begins with every cell above 1.0 and snapshot_done, skips no publication after that, and tells its watermark at least twice a second.
 	Snapshot bool `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In each second of a cut a stream has a message with unconfirmed_region, and no cell. One with Twinsurge-Keep-Alive needs this for those.
+	// Over gRPC and Connect, this also gives a quiet stream an empty message every 5 s, so that a proxy keeps it open.
 	Notices       bool `protobuf:"varint,5,opt,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

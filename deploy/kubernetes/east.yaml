@@ -38,7 +38,7 @@ spec:
     metadata:
       labels: {app: twinsurge, region: east}
     spec:
-      terminationGracePeriodSeconds: 30 # handing over can take 18 s
+      terminationGracePeriodSeconds: 30 # handing over can take 21 s
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 7600, fsGroup: 7600, seccompProfile: {type: RuntimeDefault}}
       affinity:

@@ -127,17 +127,20 @@ func runConnector(cmd *cobra.Command, prepare func(connector) error, run func(co
 	listen := cmd.Flags().String("metrics-listen", "", "serve /metrics at this `address`, in plain text and to anyone")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		outliveHangups()
-		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		c := connector{topic: args[0], format: kafka.Format(*format), logger: slog.New(slog.NewTextHandler(serverLog, nil))}
 		if c.format != kafka.JSON && c.format != kafka.Protobuf && c.format != kafka.Avro && c.format != kafka.CSV {
 			return fmt.Errorf("--format must be json, protobuf, avro or csv, not %q", c.format)
 		}
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "twinsurge_dropped_log_lines_total",
+			Help: "Lines of the connector's own log that were dropped, because the reader of standard error had stalled."},
+			func() float64 { return float64(serverLog.Dropped()) }))
 		c.metrics = prometheus.WrapRegistererWith(prometheus.Labels{"topic": c.topic}, registry)
 		if c.kafka, err = brokers.options(); err != nil {
 			return err
 		}
-		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(cmd.ErrOrStderr(), kgo.LogLevelWarn, nil)))
+		c.kafka = append(c.kafka, kgo.WithLogger(kgo.BasicLogger(serverLog, kgo.LogLevelWarn, nil)))
 		if err := prepare(c); err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -52,6 +51,7 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
 			if err != nil {
 				return err
 			}
+			cfg.DroppedLogLines = serverLog.Dropped
 			node.RelaxTimers()
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
@@ -107,6 +107,7 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	f.DurationVar(&cfg.ReplaceAfter, "replace-after", cfg.ReplaceAfter, "how long a node may be silent, or unable to save, before others take its share and logs are trimmed without it")
 	f.IntVar(&cfg.LogReplicas, "log-replicas", 0, "3 or 5 replicas of each log (default: 5 in a region of 400 nodes and over 9 shards, else 3)")
 	f.Uint32Var(&cfg.HoldVersion, "hold-version", 0, "keep the cluster version from rising above this (4 or more), so that a rolling upgrade can be rolled back")
+	f.DurationVar(&cfg.StopDelay, "stop-delay", cfg.StopDelay, "how long to go on serving after SIGTERM or a removal has made /readyz fail, so that a load balancer can turn away")
 	opts.logFlags(f)
 	f.StringVar(&cfg.Faults, "faults", "", "file through which a test harness breaks this node")
 	f.MarkHidden("faults")
@@ -140,9 +141,9 @@ func (o *nodeOptions) logger() (*slog.Logger, error) {
 	}
 	switch o.logFormat {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
+		return slog.New(slog.NewTextHandler(serverLog, &slog.HandlerOptions{Level: level})), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
+		return slog.New(slog.NewJSONHandler(serverLog, &slog.HandlerOptions{Level: level})), nil
 	}
 	return nil, fmt.Errorf("--log-format must be text or json, not %q", o.logFormat)
 }

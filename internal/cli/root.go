@@ -6,23 +6,21 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // Main runs the command line and returns the exit code.
 func Main() int {
 	ignoreProxies()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	if err := Root().ExecuteContext(ctx); err != nil {
+	err := Root().ExecuteContext(untilSignalled())
+	serverLog.Flush(timing.Silence)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, errorLine(err))
 		return 1
 	}

@@ -45,6 +45,11 @@ type Config struct {
 	Certs    string // the node's directory of credentials, if it has any
 	Insecure bool
 	Faults   string
+
+	// StopDelay is how long a stopping node goes on serving after it has begun to fail its readiness checks.
+	StopDelay time.Duration
+	// DroppedLogLines counts the lines that the logger has had to drop. It may be nil.
+	DroppedLogLines func() uint64
 }
 
 // DefaultConfig lacks only a name, a region, a directory and the addresses of others.
@@ -53,9 +58,10 @@ func DefaultConfig() *Config {
 		Core: Core{Cluster: new(settings.Default()), Log: shard.DefaultTuning(), CheckpointEvery: timing.Checkpoint, HistoryShare: 0.1,
 			Loaders: min(runtime.GOMAXPROCS(0), 9), Cores: runtime.GOMAXPROCS(0), ReplaceAfter: planner.DefaultReplaceAfter,
 			PassiveFrom: checkpoint.DefaultPassiveFrom, ColdLoad: replica.DefaultColdLoad},
-		Expect: plan.Copies,
-		RunDir: DefaultRunDir,
-		Listen: "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
+		Expect:    plan.Copies,
+		StopDelay: DefaultStopDelay,
+		RunDir:    DefaultRunDir,
+		Listen:    "127.0.0.1:7600", PeerListen: "127.0.0.1:7601", EtcdListen: "127.0.0.1:7602",
 	}
 }
 
@@ -101,7 +107,9 @@ func (c *Config) advertised(listen string) string {
 
 // loadCredentials returns nil for a node that has none, and may do without.
 func (c *Config) loadCredentials() (*security.Credentials, error) {
-	credentials, err := security.Load(c.Certs)
+	host, _, _ := net.SplitHostPort(c.advertised(c.PeerListen))
+	wanHost, _, _ := net.SplitHostPort(c.AdvertiseWAN)
+	credentials, err := security.Load(c.Certs, host, wanHost)
 	if err != nil || c.Insecure {
 		return credentials, err
 	}

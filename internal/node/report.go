@@ -2,6 +2,7 @@ package node
 
 import (
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -21,7 +22,7 @@ import (
 
 // report samples the node for the planner and for status.
 func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
-	status := &apiv1.NodeStatus{Cores: uint32(n.cores.All()), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
+	status := &apiv1.NodeStatus{Cores: uint32(math.Ceil(n.allowedCores())), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
 		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
 		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
@@ -157,3 +158,8 @@ func (c meteredConn) Write(p []byte) (int, error) {
 	c.bytes.Add(uint64(n))
 	return n, err
 }
+
+// allowedCores is less than the governor's count under a container's CPU limit.
+func (n *node) allowedCores() float64 { return min(float64(n.cores.All()), cpuQuota()) }
+
+var cpuQuota = sync.OnceValue(func() float64 { return cores.Quota(os.DirFS("/")) })

@@ -149,9 +149,16 @@ class Client:
         """Reads any number of cells, in order, and all with one window_end_ms."""
         began = time.monotonic()
         readings, wait = [], _RECOUNT_WAIT if options.get("window_end_ms") else 0
-        for i in range(0, len(cells), _MAX_CELLS):
-            request = {"cells": list(map(_hex, cells[i : i + _MAX_CELLS])), **options}
-            readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request), began=began)["cells"]
+        at_once = min(len(cells), _MAX_CELLS)
+        while len(readings) < len(cells):
+            request = {"cells": list(map(_hex, cells[len(readings) : len(readings) + at_once])), **options}
+            try:
+                readings += self._ask("/v1/cells:read", request, wait, streamed=("ReadStream", "cells", request), began=began)["cells"]
+            except Error as error:
+                if error.reason != "too_large" or at_once == 1:
+                    raise
+                at_once //= 2  # with many signals, a stream's answer can pass gRPC's limit
+                continue
             options["window_end_ms"] = readings[0]["window_end_ms"]
         _mark_aged(readings, began)
         return readings

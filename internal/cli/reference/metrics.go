@@ -58,7 +58,7 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, TargetFailures: func() uint64 { return 0 },
+	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, DroppedLogLines: func() uint64 { return 0 }, TargetFailures: func() uint64 { return 0 },
 		Levels: func() map[rule.Tenths]uint64 { return nil },
 		Traffic: func() metrics.Traffic {
 			one := map[string]uint64{"kind": 1}

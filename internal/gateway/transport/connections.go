@@ -124,14 +124,25 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 			}
 			panic(http.ErrAbortHandler) // resets the stream: a refusal would be one more answer to keep
 		}
-		defer held.release()
+		release := held.release
+		defer func() { release() }()
 		if takesBody(r) {
 			r.Body = &chargedBody{r.Body, held, func(refused *refusal.Error) {
 				p.Admission.Refusals.Count(client, refused.Resource, time.Now())
 				http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // resets the stream
 			}}
 		}
-		next.ServeHTTP(w, r)
+		if isGRPC(r) {
+			answer := &trailersOnly{ResponseWriter: w}
+			next.ServeHTTP(answer, r)
+			if answer.finish() {
+				r.Body.Close()
+				release = func() { afterStream(w, held.release) }
+				return
+			}
+		} else {
+			next.ServeHTTP(w, r)
+		}
 		// The server would do this next, and wait uncharged for a client that takes nothing.
 		r.Body.Close()
 		http.NewResponseController(w).Flush()

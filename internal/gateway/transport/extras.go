@@ -11,16 +11,27 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/twinsurge/twinsurge/api"
-	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/gateway/console"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
-var services = []string{apiv1connect.SurgeName, apiv1connect.AdminName, apiv1connect.PricingName}
+// services names every service of the public schema, for reflection and health checks.
+var services = func() (names []string) {
+	public := apiv1.File_twinsurge_v1_surge_proto.Package()
+	for file := range protoregistry.GlobalFiles.RangeFiles {
+		for i := 0; file.Package() == public && i < file.Services().Len(); i++ {
+			names = append(names, string(file.Services().Get(i).FullName()))
+		}
+	}
+	slices.Sort(names)
+	return names
+}()
 
 // mountExtras adds what is on the client port but not in the schema.
 func (p *Port) mountExtras(mux *http.ServeMux) {

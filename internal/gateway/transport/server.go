@@ -22,7 +22,8 @@ const SlowClientLimit = 30 * time.Second
 const IdleClientLimit = 2 * timing.Idle
 
 // longestQuiet is how long a stream goes without a byte, since proxies close one that seems dead.
-// gRPC gets an HTTP/2 ping then, and a watch over REST a space, which JSON ignores before the next object.
+// A gRPC connection gets an HTTP/2 ping then, its watch an empty message if it has asked for notices, and
+// a watch over REST a space, which JSON ignores before the next object.
 const longestQuiet = timing.Housekeeping
 
 // Server returns a server for a handler that wraps the Port's own. It speaks HTTP/1.1 and HTTP/2,

@@ -280,7 +280,13 @@ func (c *streamCall) end() {
 
 func (*streamCall) Close() error { return nil }
 
-func (c *streamCall) Answer(m proto.Message) { c.stream.send(encoded{c.id, c.method.answerField, m}) }
+func (c *streamCall) Answer(m proto.Message) {
+	if err := c.stream.visit.FitsGRPC(m, askForLess); err != nil { // or the client would end the whole stream
+		c.Refuse(RefusalOf(err))
+		return
+	}
+	c.stream.send(encoded{c.id, c.method.answerField, m})
+}
 
 func (c *streamCall) Refuse(r *refusal.Error) {
 	why := refusalMessage(r, r.Wait)

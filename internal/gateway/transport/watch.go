@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/http"
@@ -34,9 +35,35 @@ func (p *Port) ServeWatch(method protoreflect.MethodDescriptor, watch watcher, f
 	overREST := func(w http.ResponseWriter, hr *http.Request, path map[string]string) error {
 		return p.watchOverREST(w, hr, path, watch, following)
 	}
-	overConnect := connect.NewServerStreamHandler(Procedure(method), streamOverConnect(watch), p.connectOptions(method))
+	overConnect := connect.NewServerStreamHandler(Procedure(method), streamOverConnect(withSignsOfLife(watch, following)), p.connectOptions(method))
 	p.mount(method, p.newDoor(method, security.Read, admission.Control), overConnect, overREST)
 }
+
+// withSignsOfLife gives a quiet stream an empty message now and then, if it has asked for notices.
+// Proxies time each stream of an HTTP/2 connection, so the connection's pings don't keep one open.
+func withSignsOfLife(watch watcher, following func() bool) watcher {
+	return func(ctx context.Context, req *apiv1.WatchMultipliersRequest, send func(iter.Seq[*apiv1.Multiplier]) error) error {
+		if !req.Notices {
+			return watch(ctx, req, send)
+		}
+		lastSent := time.Now()
+		return watch(ctx, req, func(messages iter.Seq[*apiv1.Multiplier]) error {
+			if time.Since(lastSent) >= longestQuiet && following() {
+				messages = orNil(messages)
+			}
+			return send(func(yield func(*apiv1.Multiplier) bool) {
+				for m := range messages {
+					lastSent = time.Now()
+					if !yield(cmp.Or(m, signOfLife)) {
+						return
+					}
+				}
+			})
+		})
+	}
+}
+
+var signOfLife = new(apiv1.Multiplier)
 
 func streamOverConnect[Req, M any](run Streamer[Req, M]) func(context.Context, *connect.Request[decoded[Req]], *connect.ServerStream[M]) error {
 	return func(ctx context.Context, req *connect.Request[decoded[Req]], stream *connect.ServerStream[M]) error {

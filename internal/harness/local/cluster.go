@@ -276,7 +276,7 @@ func (c *Cluster) shutDown() {
 	c.mu.Lock()
 	c.stopping = true
 	for _, m := range c.layout.everyone() {
-		nodes.Go(m.process.terminate)
+		nodes.Go(m.process.interrupt)
 	}
 	c.mu.Unlock()
 	nodes.Wait()

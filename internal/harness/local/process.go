@@ -73,10 +73,15 @@ func (p *process) kill() {
 }
 
 // terminate asks the process to stop, and kills it if it takes too long.
-func (p *process) terminate() {
+func (p *process) terminate() { p.stopWith(syscall.SIGTERM) }
+
+// interrupt is terminate without a node's warning to load balancers, for when the whole cluster goes down.
+func (p *process) interrupt() { p.stopWith(syscall.SIGINT) }
+
+func (p *process) stopWith(signal syscall.Signal) {
 	const grace = 20 * time.Second
 	if p != nil {
-		p.cmd.Process.Signal(syscall.SIGTERM)
+		p.cmd.Process.Signal(signal)
 		p.cmd.Process.Signal(syscall.SIGCONT)
 		p.exitsWithin(grace)
 		p.kill()

@@ -28,9 +28,10 @@ type Node struct {
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
 	// Levels counts cells by their multipliers. It may be nil.
 	Levels func() map[rule.Tenths]uint64
-	// TargetFailures and Traffic may be nil too.
-	TargetFailures func() uint64
-	Traffic        func() Traffic
+	// The rest may be nil too.
+	DroppedLogLines func() uint64
+	TargetFailures  func() uint64
+	Traffic         func() Traffic
 }
 
 // NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
@@ -65,6 +66,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	if c.Levels != nil {
 		s.levels(c.Levels())
+	}
+	if c.DroppedLogLines != nil {
+		s.counter("dropped_log_lines_total", "Lines of the node's own log that were dropped, because the reader of standard error had stalled.", c.DroppedLogLines())
 	}
 	if c.TargetFailures != nil {
 		s.counter("target_failures_total", "Times that a rule's target gave no number for a cell, whose multiplier then stayed as it was.", c.TargetFailures())

@@ -16,7 +16,7 @@ const (
 
 // Meter tells how much of a process's cores is in use. It measures only when asked.
 type Meter struct {
-	cores int
+	cores float64
 
 	mu    sync.Mutex
 	at    time.Time
@@ -31,7 +31,7 @@ type usage struct {
 }
 
 // NewMeter measures a process that may use so many cores.
-func NewMeter(cores int) *Meter {
+func NewMeter(cores float64) *Meter {
 	return &Meter{cores: cores, at: time.Now(), last: readUsage()}
 }
 
@@ -42,7 +42,7 @@ func (m *Meter) Busy() float64 {
 	defer m.mu.Unlock()
 	if now := time.Now(); now.Sub(m.at) >= meterSpan {
 		u, span := readUsage(), now.Sub(m.at).Seconds()
-		m.share += (u.shareSince(m.last, float64(m.cores)*span) - m.share) * min(span/meterMemory.Seconds(), 1)
+		m.share += (u.shareSince(m.last, m.cores*span) - m.share) * min(span/meterMemory.Seconds(), 1)
 		m.at, m.last = now, u
 	}
 	return m.share

@@ -40,6 +40,9 @@ const maxKnownTokens = 10_000
 type Credentials struct {
 	dir   string
 	roots *x509.CertPool
+	hosts []string // under which the node is reached
+
+	accepted acceptedPair
 
 	// These may change while the node runs.
 	cert    atomic.Pointer[tls.Certificate]
@@ -57,11 +60,12 @@ type signers struct {
 }
 
 // Load reads a node's directory, as made by Authority.IssueNode. Without one, it returns nil.
-func Load(dir string) (*Credentials, error) {
+// A renewed certificate is taken up only if it keeps the names of the given hosts.
+func Load(dir string, hosts ...string) (*Credentials, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	c := &Credentials{dir: dir, roots: x509.NewCertPool()}
+	c := &Credentials{dir: dir, roots: x509.NewCertPool(), hosts: hosts}
 	roots, err := readPlain(filepath.Join(dir, caFile))
 	if err == nil && !c.roots.AppendCertsFromPEM(roots) {
 		err = fmt.Errorf("%s holds no certificate", caFile)
@@ -88,12 +92,15 @@ func (c *Credentials) reload() error {
 }
 
 func (c *Credentials) reloadCertificate() error {
-	certPath, keyPath, _ := c.Files()
-	cert, err := readKeyPair(readPlain, certPath, keyPath)
-	if err == nil {
-		c.cert.Store(&cert)
+	cert, err := readKeyPair(readPlain, filepath.Join(c.dir, certFile), filepath.Join(c.dir, keyFile))
+	if err != nil {
+		return err
 	}
-	return err
+	if err := c.checkUsable(&cert); err != nil {
+		return err
+	}
+	c.cert.Store(&cert)
+	return c.accepted.store(&cert)
 }
 
 func (c *Credentials) reloadSigners() error {
@@ -123,17 +130,19 @@ func (c *Credentials) Refresh(ctx context.Context, logger *slog.Logger) {
 			return
 		}
 		if err := c.reload(); err != nil {
-			logger.Error("a file can't be read in full, so its old contents stay in force", "dir", c.dir, "error", err)
+			logger.Error("a file can't be taken up, so its old contents stay in force", "dir", c.dir, "error", err)
 		}
 	}
 }
 
-// Files returns the paths of the node's certificate, its key, and the authority's certificate.
+// Files returns the paths of the certificate and key that are in force, and of the authority's certificate.
+// They hold for this process and its children, for as long as c is in use.
 func (c *Credentials) Files() (cert, key, ca string) {
 	if c == nil {
 		return "", "", ""
 	}
-	return filepath.Join(c.dir, certFile), filepath.Join(c.dir, keyFile), filepath.Join(c.dir, caFile)
+	cert, key = c.accepted.paths(filepath.Join(c.dir, certFile), filepath.Join(c.dir, keyFile))
+	return cert, key, filepath.Join(c.dir, caFile)
 }
 
 // Expiry returns when the node's certificate runs out.
