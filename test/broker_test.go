@@ -4,19 +4,20 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 
 // kafkaJars is where scripts/get-kafka puts Apache Kafka.
@@ -69,7 +70,7 @@ func startBroker(t *testing.T, moreProperties ...string) *broker {
 	must(t, os.WriteFile(properties, fmt.Appendf(nil, brokerProperties+strings.Join(moreProperties, "\n"), b.address, freeAddress(t), b.data,
 		b.secured, keystore(t, filepath.Dir(b.ca)), kafkaPassword), 0o644))
 	jvm := []string{"-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
-	format := []string{"kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", properties,
+	format := []string{"kafka.tools.StorageTool", "format", "-t", newKafkaID(), "-c", properties,
 		"--add-scram", "SCRAM-SHA-256=[name=app,password=" + kafkaPassword + "]", "--add-scram", "SCRAM-SHA-512=[name=app,password=" + kafkaPassword + "]"}
 	if out, err := exec.Command(java, append(jvm, format...)...).CombinedOutput(); err != nil {
 		t.Fatalf("formatting Kafka's storage: %v\n%s", err, out)
@@ -112,28 +113,37 @@ func keystore(t *testing.T, dir string) string {
 	return path
 }
 
-var portsGiven atomic.Int64
-
-// freeAddress returns a port above the clusters' and below those that the
-// system hands out, where nothing else takes it while its server is down.
+// freeAddress returns an address that nothing else takes until the test ends, even while its server is down.
 func freeAddress(t *testing.T) string {
-	const first, count = 32_000, 768
-	for range count {
-		address := fmt.Sprint("127.0.0.1:", first+(16*os.Getpid()+int(portsGiven.Add(1)))%count)
-		conn, err := net.Dial("tcp", address) // a trial listener could linger in a child that is being forked
-		if err != nil {
-			return address
-		}
-		conn.Close()
-	}
-	t.Fatal("found no free port")
-	return ""
+	address, reservation, err := local.ReserveAddress()
+	must(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	return address
 }
 
+// newKafkaID returns a cluster ID, so that the brokers of two tests never take each other for peers.
+// It is 16 bytes in base64. The letters and digits of rand.Text keep it from beginning with a dash.
+func newKafkaID() string { return rand.Text()[:21] + "A" }
+
+// client returns a Kafka client whose calls all end. franz-go limits its requests to 30 s of retries,
+// but retries records without end, so the client is closed if producing stalls.
 func (b *broker) client(options ...kgo.Opt) *kgo.Client {
-	c, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.address), kgo.MetadataMinAge(100*time.Millisecond))...)
+	progress := new(produceProgress)
+	c, err := kgo.NewClient(append(options, kgo.SeedBrokers(b.address), kgo.MetadataMinAge(100*time.Millisecond), kgo.WithHooks(progress))...)
 	must(b.t, err)
-	b.t.Cleanup(c.Close)
+	var watching sync.WaitGroup
+	t := b.t
+	ctx, stop := context.WithCancel(context.Background())
+	watching.Go(func() {
+		defer c.Close() // which also fails the records that wait
+		if progress.stalls(ctx, c, patience) {
+			t.Errorf("Kafka has taken no record for %s, and %d are waiting", patience, c.BufferedProduceRecords())
+		}
+	})
+	t.Cleanup(func() {
+		stop()
+		watching.Wait()
+	})
 	return c
 }
 

@@ -80,14 +80,14 @@ func trioAndCluster(t *testing.T) (*trio, *cluster) {
 }
 
 func startTrio(t *testing.T) *trio {
-	k, dir := &trio{broker: &broker{t: t}}, t.TempDir()
+	k, dir, id := &trio{broker: &broker{t: t}}, t.TempDir(), newKafkaID()
 	jvm := []string{tool(t, "java"), "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(kafkaJars, "*")}
 	controllers := []string{freeAddress(t), freeAddress(t), freeAddress(t)}
 	voters := fmt.Sprintf("0@%s,1@%s,2@%s", controllers[0], controllers[1], controllers[2])
 	for i, controller := range controllers {
 		address, data := freeAddress(t), filepath.Join(dir, fmt.Sprint(i))
 		must(t, os.WriteFile(data+".properties", fmt.Appendf(nil, trioProperties, i, address, controller, voters, data), 0o644))
-		must(t, exec.Command(jvm[0], slices.Concat(jvm[1:], []string{"kafka.tools.StorageTool", "format", "-t", "dHdpbnN1cmdlLXRlc3RzIQ", "-c", data + ".properties"})...).Run())
+		must(t, exec.Command(jvm[0], slices.Concat(jvm[1:], []string{"kafka.tools.StorageTool", "format", "-t", id, "-c", data + ".properties"})...).Run())
 		k.addresses, k.commands = append(k.addresses, address), append(k.commands, slices.Concat(jvm, []string{"kafka.Kafka", data + ".properties"}))
 	}
 	k.start(0, 1, 2)

@@ -3,6 +3,7 @@ package local
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -87,4 +88,12 @@ func claimFreeBlock(dir string) (b portBlock, wan net.Listener, err error) {
 		wan.Close()
 	}
 	return 0, nil, fmt.Errorf("found no free ports: %w", err)
+}
+
+// ReserveAddress returns a loopback address for a server that is not a node, such as a Kafka broker.
+// Until the reservation is closed, no cluster and no other caller on this machine is given the address,
+// even while the server is down.
+func ReserveAddress() (address string, reservation io.Closer, err error) {
+	b, wan, err := claimFreeBlock(os.DevNull) // no data can be there, so only the listener holds the block
+	return b.client(), wan, err
 }
