@@ -15,7 +15,7 @@ A line needs a warrant that was asked for after the line came, so the order rest
 | A new holder | Gives the cell's last publication under the new epoch | The same, if no later step of the old holder has the cell. Else it ends |
 | A new term of the zone | Waits for the claim | Ends |
 | A cap that is due, or a backlog | Waits until it has the later steps | Ends at the cap; gives the backlog |
-| No answer | Waits | Holds that region's steps back. A new snapshot leaves its surges out, and the stream ends once they can be given |
+| No answer | Waits | Holds that region's steps back. A new snapshot leaves the twin's surges out, and the stream ends once they can be given. For its own region's it is [refused](bugs/SNAP-1-an-empty-snapshot-in-a-takeover.md) |
 
 ## Options
 

@@ -251,5 +251,6 @@ func (a *areaRead) refusals() (refusals []*apiv1.Refused) {
 	return refusals
 }
 
-// zonesHint returns the zones' terms in the last survey or report that this node was given.
+// zonesHint returns the zones' terms in the last survey or report that this node was given,
+// raised by any that replicas have given with their refusals since.
 func (g *Gateway) zonesHint() zone.Table { return *cmp.Or(g.surveyedZones.Load(), new(zone.Table)) }

@@ -84,7 +84,7 @@ func (a fakeAreas) replay(id event.Range) (b *board.Board, read event.Millis) {
 func (a fakeAreas) Progress(id event.Range) (p board.Progress, err error) {
 	a.world.set(func() {
 		if b, _ := a.replay(id); a.index != a.world.publisher[a.Region] || a.stuck[id] {
-			err = errElsewhere
+			p.Zones, err = b.Zones(), errElsewhere
 		} else {
 			p = board.Progress{Zones: b.Zones(), Commit: b.Commit(a.Region), Watermark: a.checkedAt}
 		}

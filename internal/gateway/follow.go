@@ -30,7 +30,7 @@ type update struct {
 	watermark    event.Millis
 	tells        bool    // the watermark
 	unconfirmed  *string // goes with that: see unconfirmedRegion
-	lacking      bool    // the snapshot that is done lacks surges
+	lacking      bool    // the snapshot that is done lacks the twin's surges
 }
 
 // follow streams an area's snapshot and then its steps through send.
@@ -49,7 +49,7 @@ func (g *Gateway) follow(ctx context.Context, area *event.Area, product event.Pr
 	silence := time.NewTimer(longestUntold)
 	defer silence.Stop()
 	var told event.Millis
-	for u := (update{snapshotDone: true, tells: true, lacking: f.Withholds(event.East) || f.Withholds(event.West)}); ; {
+	for u := (update{snapshotDone: true, tells: true, lacking: f.Withholds(g.Region.Twin())}); ; {
 		if watermark := f.Watermark(millis(timing.Poll)); u.tells || watermark > told {
 			told = watermark
 			u.tells = true
@@ -96,10 +96,11 @@ func awaitReports(ctx context.Context, f *watch.Follower) {
 }
 
 // sendSnapshot sends each range's once its holders have confirmed it. It waits out a failover, but not a cut.
+// It fails if this region's own surges can't be confirmed.
 func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *event.Area, product event.Product, send func(update) error) error {
 	var held int
 	var waited time.Duration // since the last was sent
-	var givenUp [2]bool
+	var twinGivenUp bool
 	defer func() { g.Admission.Memory.Give(transport.ClientIn(ctx), held) }()
 	var unconfirmed []event.Range
 	for outdated, first := f.Ranges(), true; ; first = false {
@@ -118,13 +119,11 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 				return err
 			}
 		}
-		twin := g.Region.Twin()
-		givenUp[twin] = givenUp[twin] || waited >= timing.Failover || g.cutOffFrom(f, area)
-		givenUp[g.Region] = waited >= timing.Failover+wanHedge
+		twinGivenUp = twinGivenUp || waited >= timing.Failover || g.cutOffFrom(f, area)
 		open := append(unconfirmed, outdated...)
 		unconfirmed, outdated = nil, nil
 		for _, id := range open {
-			switch steps, standing := f.Snapshot(id, givenUp); {
+			switch steps, standing := f.Snapshot(id, g.Region.Twin(), twinGivenUp); {
 			case standing == watch.Unconfirmed:
 				unconfirmed = append(unconfirmed, id)
 			case standing == watch.Outdated:
@@ -138,6 +137,8 @@ func (g *Gateway) sendSnapshot(ctx context.Context, f *watch.Follower, area *eve
 		}
 		if len(unconfirmed)+len(outdated) == 0 {
 			return nil
+		} else if waited >= timing.Failover+wanHedge {
+			return errUnconfirmedSnapshot
 		}
 		start := time.Now()
 		select {
@@ -167,13 +168,9 @@ func (g *Gateway) twinOutOfReach(ranges []event.Range) bool {
 	return true
 }
 
-// unconfirmedRegion names one whose prices a follower can't give, or returns nil.
+// unconfirmedRegion names the twin if a follower can't give its prices, or returns nil.
 func (g *Gateway) unconfirmedRegion(f *watch.Follower, area *event.Area, watermark event.Millis) *string {
-	switch twin := g.Region.Twin(); {
-	case !partial(watermark, g.Latest()):
-	case f.Withholds(g.Region):
-		return new(g.Region.String())
-	case f.Withholds(twin) || g.cutOffFrom(f, area):
+	if twin := g.Region.Twin(); partial(watermark, g.Latest()) && (f.Withholds(twin) || g.cutOffFrom(f, area)) {
 		return new(twin.String())
 	}
 	return nil

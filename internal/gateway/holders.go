@@ -88,6 +88,8 @@ func (g holders) ask(ctx context.Context, region event.Region, ids []event.Range
 				zones := decodeZones(m.Zones)
 				g.surveyedZones.Store(&zones)
 				note(ids[i], m, zones)
+			} else if m.Zones != nil { // a replica without the lease may be behind, so it can only raise terms
+				g.surveyedZones.Store(new(g.zonesHint().Merge(decodeZones(m.Zones))))
 			}
 			return m.Refusal == nil
 		}}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // heard is what a stream has given.
@@ -208,4 +210,149 @@ func TestTheStreamsOfANodeThatHearsNoLogEnd(t *testing.T) {
 			t.Error("it is still open")
 		}
 	})
+}
+
+// commitClaim adds a region's claim to the log, for testCell's range.
+func (w *world) commitClaim(region event.Region, claim board.Step) {
+	w.set(func() {
+		w.closed++
+		w.steps = append(w.steps, &leasepb.Step{Range: uint32(w.cluster.RangeOf(testCell)), Term: 1, Region: uint32(region), CommitMs: int64(w.closed), Body: claim.Body()})
+	})
+}
+
+// SNAP-1. A takeover also raises the terms of the zones that the survivor had, and its holders
+// know those terms a moment before their claims are in the log.
+func TestASnapshotInATakeoverHasItsOwnRegionsSurges(t *testing.T) {
+	const westCell = "8928308280fffff"
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		price, seized := w.eastsPublication(testCell, 1, 20), zone.Table{}.Seize(event.East, 17)
+		w.nodes[0][1].publish(price)
+		w.cut.Store(true)
+		if got := w.nodes[0][0].listen(t.Context(), t, "&area="+westCell)(); got.unconfirmed != "west" {
+			t.Fatalf("the node has yet to notice the cut: %+v", got)
+		}
+		claim := board.Step{Claim: seized, Restated: board.Quotes{{Quote: price.Quote, ZoneTerm: seized.Term(testCell.Zone(), event.East)}}}
+		claimSoon := sync.OnceFunc(func() { time.AfterFunc(timing.Heartbeat, func() { w.commitClaim(event.East, claim) }) })
+		w.set(func() {
+			a.amend = func(given *board.Warrant) {
+				given.Zones = seized
+				claimSoon()
+			}
+		})
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		next := w.nodes[0][0].followed(ctx, t, testCell.Zone().String()+"&area="+westCell)
+		if first, second := next(), next(); first.GetCell() != testCell.String() || !second.GetSnapshotDone() {
+			t.Errorf("it begins with %v and %v", first, second)
+		}
+	})
+}
+
+func TestASnapshotIsRefusedIfItsOwnRegionCannotConfirmASurge(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w, a := newAreaWorld(t)
+		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20))
+		w.set(func() { a.stuck[w.cluster.RangeOf(testCell)] = true })
+		res, err := w.browser.Get(w.nodes[0][0].url + "/v1/multipliers:watch?snapshot=true")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if res.Body.Close(); res.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("got %s", res.Status)
+		}
+	})
+}
+
+// The twin never answers again, so its warrant can't be what ends the stream.
+func TestAStreamThatLacksTheTwinsSurgesEndsWhenItsRegionClaimsThem(t *testing.T) {
+	for name, term := range map[string]zone.Term{"a handover": 2, "a takeover": 100} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(t *testing.T) {
+				w, _ := newAreaWorld(t)
+				w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20))
+				w.cut.Store(true)
+				follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
+				if got := follower(); len(got.prices) > 0 || got.ended {
+					t.Fatalf("in the cut: %+v", got)
+				}
+				next := publication(testCell, lease.EpochOf(term, 1), 2, 21)
+				w.commitClaim(event.West, board.Step{Claim: zone.Table{testCell.Zone(): term}, Published: board.Quotes{{Quote: next.Quote, ZoneTerm: term}}})
+				if got := follower(); len(got.prices) > 0 || !got.ended {
+					t.Errorf("after the claim: %+v", got)
+				}
+			})
+		})
+	}
+}
+
+// GATE-2551. The region has restarted in a cut, so none of its ranges has a holder.
+func TestADormantRegionsStreamNamesTheOwnerOfAMovedZone(t *testing.T) {
+	for region, want := range map[event.Region]string{event.East: "west", event.West: ""} {
+		inMadeUpTime(t, func(t *testing.T) {
+			w, a := newAreaWorld(t)
+			w.eastsPublication(testCell, 1, 20)
+			claim := board.Step{Claim: zone.Table{testCell.Zone(): 2}}
+			w.set(func() {
+				for id := range uint32(w.cluster.Ranges) {
+					a.stuck[event.Range(id)] = true
+					w.steps = append(w.steps, &leasepb.Step{Range: id, Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: claim.Body()})
+				}
+			})
+			w.cut.Store(true)
+			if got := w.nodes[region][0].listen(t.Context(), t, "")(); got.unconfirmed != want || got.ended {
+				t.Errorf("a stream in the %v has %+v", region, got)
+			}
+		})
+	}
+}
+
+// NEW6-4. Every warrant is from before the date of the cell's newest publication, as on a long link.
+func TestAStreamFollowsAPriceThatMovesFasterThanWarrantsCome(t *testing.T) {
+	for name, test := range map[string]struct {
+		since func(w *board.Warrant, last event.Millis)
+		gives bool
+	}{
+		"nothing":      {func(*board.Warrant, event.Millis) {}, true},
+		"a cap":        {func(w *board.Warrant, last event.Millis) { w.Capped = last }, false},
+		"a new holder": {func(w *board.Warrant, last event.Millis) { w.Term, w.Inherited = 2, last }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inMadeUpTime(t, func(t *testing.T) {
+				const steps = 30
+				w, a := newAreaWorld(t)
+				price, n := w.eastsPublication(testCell, 0, 20), w.nodes[1][0]
+				ctx, hangUp := context.WithCancel(t.Context())
+				defer hangUp()
+				plain := n.listen(ctx, t, "")
+				w.set(func() { a.amend = func(given *board.Warrant) { given.Present = testNow - 500 } })
+				for range steps {
+					present := price.Published
+					price.Version++
+					price.Published += board.Tick
+					w.nodes[0][1].publish(price)
+					time.Sleep(time.Second) // the stream's node has it before the holder's present moves on
+					w.set(func() {
+						last := event.Millis(w.steps[len(w.steps)-1].CommitMs)
+						a.amend = func(given *board.Warrant) {
+							given.Present = present
+							test.since(given, last)
+						}
+					})
+					time.Sleep(time.Second)
+				}
+				got := plain().prices
+				if test.gives && len(got) < steps/2 || !test.gives && len(got) > 0 {
+					t.Errorf("it gave %d of %d publications", len(got), steps)
+				}
+				for i, m := range got {
+					if m.Version == steps || i > 0 && m.Version <= got[i-1].Version {
+						t.Errorf("version %d is too early, or out of order", m.Version)
+					}
+				}
+				hangUp()
+				eventually(t, "everything is let go", func() bool { return n.watches.Subscribers()+n.watches.HeldBytes() == 0 })
+			})
+		})
+	}
 }

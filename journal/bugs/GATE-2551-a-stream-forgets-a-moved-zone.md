@@ -1,9 +1,13 @@
 # GATE-2551: After a crash in a cut, a plain stream forgets that its zone has moved
 
-**Open.** Found by a check of the fix of GATE-2053 at ec09f684, on real processes. The build before that fix has it too.
+**How it showed.** A check of the fix of GATE-2053 crashed a region's nodes in a cut, and started them again. In 10 s, a stream of a zone that had moved to the twin gave no `unconfirmed_region`, and one of a zone that had moved here named the twin 10 times. Reads, and streams with a snapshot, were right.
 
-**How it shows.** A region's nodes all crash and start again in a cut. In 10 s, a stream of a zone that had moved to the twin gave no `unconfirmed_region`, and one of a zone that had moved here named the twin 10 times. Reads, and streams with a snapshot, were right.
+**Cause.** `noticeOfCut` in gateway/watch.go learnt of moves only from a lease holder's report, and a dormant region has no holders.
 
-**Cause.** `noticeOfCut` in gateway/watch.go learns of moves from a holder's report, and such a region publishes nothing until it hears its twin. It is not fixed, and no fix has been tried.
+**Fix.** A replica that refuses to report its progress still gives the zones' terms that it knows, which are those that its reads go by. The gateway merges them into its own table. On real processes the two streams then named the twin 10 times and never, as they should.
 
-**Test.** [Its script](../../test/openbugs/upgrades/GATE-2551-a-stream-forgets-a-moved-zone).
+The moves that the catalog records were the other possible source. They were not used, because the catalog keeps only the latest moves, and no takeovers.
+
+**Cost.** A few bytes in a refusal, in a field that the message already had.
+
+**Tests.** `TestADormantRegionsStreamNamesTheOwnerOfAMovedZone` in internal/gateway, and `TestADormantRegionsReplicasSayWhoOwnsAMovedZone` in the simulator.

@@ -136,6 +136,8 @@ func (f *Follower) release() (steps []Step, full bool, _ error) {
 				} else if v == wait {
 					f.waiting = true
 					break
+				} else if at.withheld[region.Twin()] && step.head.Claim.OwnedBy(region).Above(at.zones) != nil {
+					return nil, false, errWithheld // the zones that it lacked may now be this region's
 				} else if !f.pass(at, step) {
 					return nil, false, errOverruled
 				}

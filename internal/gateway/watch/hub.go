@@ -44,6 +44,8 @@ type Hub struct {
 	logs     Logs
 	budget   *admission.Budget
 	maxCells int // in latest
+	// reserveBytes is how much of the budget may be in use for a subscriber to reserve a publication.
+	reserveBytes int64
 
 	mu          sync.Mutex
 	subscribers []*Subscriber
@@ -87,7 +89,7 @@ type Publication struct {
 
 // NewHub returns a hub whose slow subscribers may hold maxBytes in all.
 func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
-	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells,
+	return &Hub{cluster: cluster, logs: logs, budget: admission.NewBudget(streamMemory, maxBytes), maxCells: maxWaitingCells, reserveBytes: maxBytes / 2,
 		warrants: warrants{byRange: make([][2]warrant, cluster.Ranges), heard: make(chan struct{}, 1)},
 		progress: newProgress(cluster), backlog: backlog{maxBytes: maxBytes / 4}, byZone: map[event.Cell][]*Subscriber{}, moved: map[event.Shard]time.Time{}}
 }
@@ -95,7 +97,7 @@ func NewHub(cluster *settings.Cluster, logs Logs, maxBytes int64) *Hub {
 // Join opens a stream of one product in an area, of what is published from now on.
 func (h *Hub) Join(area *event.Area, product event.Product, client admission.Client, now event.Millis) *Subscriber {
 	s := &Subscriber{area: area, zones: zonesOf(area), product: product, client: client, budget: h.budget, wake: make(chan struct{}, 1), unsent: map[int]uint64{},
-		parked: map[int][2]bool{}, opened: now, openedAt: time.Now()}
+		parked: map[int][2]bool{}, reserved: map[event.Cell]reservation{}, opened: now, openedAt: time.Now()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.start()
@@ -335,17 +337,26 @@ func (h *Hub) judge(s *Subscriber, q *Publication, now time.Time) verdict {
 		claimant := h.reigns[owner][r]
 		*q = surgeEnded(q.Cell, heard, &board.Step{Region: owner, Node: claimant.node, Commit: claimant.commit, Watermark: q.Watermark})
 	}
-	w, last := h.warrant(r, q.Region, max(q.since, 1), now), h.reigns[q.Region][r]
-	if w == nil || last.commit < max(w.Inherited, w.Capped, w.Commit-timing.Partial) { // a backlog belongs in the history
+	return h.judgeAsOf(s, q, h.reigns[q.Region][r], now)
+}
+
+// judgeAsOf decides on a publication that was its cell's newest when last was its region's last step.
+func (h *Hub) judgeAsOf(s *Subscriber, q *Publication, last reign, now time.Time) verdict {
+	w := h.warrant(h.cluster.RangeOf(q.Cell), q.Region, max(q.since, 1), now)
+	if w == nil {
 		return wait
+	} else if last.commit < max(w.Inherited, w.Capped, w.Commit-timing.Partial) { // a backlog belongs in the history
+		return outdated
 	}
 	q.inherit(last.term, last.node)
 	q.inherit(w.Term, w.Node)
 	switch term := q.Epoch.ZoneTerm(); {
 	case q.AsOf < min(s.opened, w.timeAt(s.openedAt)): // either clock may be ahead
 		return omit
-	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term), board.Awaited(q.Published, w.Present):
-		return wait
+	case q.Epoch < lease.EpochOf(term, w.Term) || h.outdated(w.Zones, q.Cell, term):
+		return outdated
+	case board.Awaited(q.Published, w.Present):
+		return early
 	}
 	q.Void = w.Until
 	return give
@@ -377,7 +388,7 @@ func (h *Hub) Take(s *Subscriber) ([]Publication, error) {
 	s.unheard = nil // it has stopped waiting for a shard that is out of reach
 	s.unpark(h.warrants.news)
 	now := time.Now()
-	quotes, err := s.take(h.latest, func(q *Publication) verdict { return h.judge(s, q, now) })
+	quotes, err := s.take(h.latest, func(q *Publication) verdict { return h.choose(s, q, now) })
 	if len(h.latest.slots) > 0 && h.budget.Used() == 0 {
 		h.latest = newLatest()
 	}

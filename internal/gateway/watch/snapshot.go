@@ -43,17 +43,18 @@ const (
 	Outdated
 )
 
-// Snapshot returns what to send of a range's. A region that is given up has its surges withheld, unless it has confirmed them.
-func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, standing Standing) {
+// Snapshot returns what to send of a range's. If the twin is given up, its surges are withheld,
+// unless it has confirmed them. The surges of this node's own region never are.
+func (f *Follower) Snapshot(r event.Range, twin event.Region, twinGivenUp bool) (steps []Step, standing Standing) {
 	at, lacking := &f.positions[r], [2]bool{}
 	f.hub.mu.Lock()
 	f.waiting = true
 	now := time.Now()
+	if twinGivenUp && f.dropHandedOver(r, &at.snapshot[twin.Twin()], now) {
+		at.withheld[twin] = true
+	}
 	for region := range event.Region(2) {
-		if givenUp[region.Twin()] && f.dropHandedOver(r, &at.snapshot[region], now) {
-			at.withheld[region.Twin()] = true
-		}
-		if lacking[region] = f.judge(r, at.snapshot[region:][:1], now) != give; !lacking[region] || givenUp[region] {
+		if lacking[region] = f.judge(r, at.snapshot[region:][:1], now) != give; !lacking[region] || region == twin && twinGivenUp {
 			continue
 		} else if f.hub.warrant(r, region, at.snapshot[region].since, now) != nil {
 			standing = Outdated
@@ -75,7 +76,9 @@ func (f *Follower) Snapshot(r event.Range, givenUp [2]bool) (steps []Step, stand
 	return steps, Given
 }
 
-// dropHandedOver takes out a step's rows of the zones that its region has given up, and reports whether it had any.
+// dropHandedOver takes out a step's rows of the zones that its region has given up, and reports
+// whether it had any. A later term alone doesn't show that: a takeover or a recovery also raises
+// the terms of the zones that the region keeps.
 func (f *Follower) dropHandedOver(r event.Range, s *Step, now time.Time) bool {
 	if len(s.picked) == 0 {
 		return false
@@ -84,14 +87,13 @@ func (f *Follower) dropHandedOver(r event.Range, s *Step, now time.Time) bool {
 	if w == nil || !f.changedHands(s, w.Zones) {
 		return false
 	}
-	kept := s.picked[:0:0]
-	for _, row := range s.picked {
-		if !f.hub.outdated(w.Zones, row.cell, s.zoneTerm(row)) {
-			kept = append(kept, row)
-		}
-	}
-	s.picked = kept
-	return true
+	rows := len(s.picked)
+	s.picked = slices.DeleteFunc(slices.Clone(s.picked), func(row row) bool {
+		z := row.cell.Zone()
+		term := w.Zones.Term(z, f.hub.cluster.Home(z))
+		return term > s.zoneTerm(row) && term.Owner() != s.head.Region
+	})
+	return len(s.picked) < rows
 }
 
 // Withholds reports whether the snapshot lacked surges that a region prices.

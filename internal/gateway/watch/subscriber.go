@@ -94,7 +94,7 @@ func (l *latest) at(slot int) Publication {
 //
 // It holds no values, only a bit for each cell that has changed since it was last
 // sent. So however slowly it reads, it costs about a byte a cell, and is given what
-// is newest when a cell is due. Pages alternate, so that no cell starves.
+// is newest when a cell is due. Pages alternate, so that no cell starves. The one exception is a reservation.
 type Subscriber struct {
 	area    *event.Area
 	zones   []event.Cell // that the tails must ask for
@@ -109,6 +109,8 @@ type Subscriber struct {
 
 	parked map[int][2]bool // by page, the regions whose warrants its cells wait for
 	news   [2]uint64       // see warrants; as of the last take
+
+	reserved map[event.Cell]reservation
 
 	openedAt time.Time
 	opened   event.Millis // the same, by the node's clock
@@ -173,8 +175,13 @@ type verdict int
 
 const (
 	give verdict = iota
-	wait         // for a warrant, or for what replaces it
+	wait         // for a warrant
 	omit
+
+	// These are only for subscribers, whose cells then stay due.
+	early       // its holder's reads didn't give it yet, as of the warrant
+	outdated    // it waits for what replaces it
+	giveEarlier // a reserved publication is given in its place
 )
 
 // take returns the next few cells' values, and wakes again if more are due.
@@ -187,11 +194,11 @@ func (s *Subscriber) take(from *latest, judge func(*Publication) verdict) (quote
 			quotes = append(quotes, from.at(page*cellsPerPage+bits.TrailingZeros64(rest)))
 			q := &quotes[len(quotes)-1]
 			v := judge(q)
-			if v == wait {
+			if v != give && v != omit {
 				waiting |= rest & -rest
 				awaits[q.Region] = true
 			}
-			if v != give {
+			if v != give && v != giveEarlier {
 				quotes = quotes[:len(quotes)-1]
 			}
 		}
@@ -206,6 +213,7 @@ func (s *Subscriber) take(from *latest, judge func(*Publication) verdict) (quote
 		signal(s.wake)
 	} else if len(quotes) > 0 && len(s.unsent) == 0 {
 		s.unsent, s.queue, s.parked = map[int]uint64{}, nil, map[int][2]bool{} // none shrinks by itself
+		s.reserved = map[event.Cell]reservation{}
 	}
 	return quotes, s.err
 }
@@ -214,6 +222,9 @@ func (s *Subscriber) take(from *latest, judge func(*Publication) verdict) (quote
 func (s *Subscriber) forget() (unsent iter.Seq[int]) {
 	pages, order := s.unsent, slices.AppendSeq(s.queue, maps.Keys(s.parked))
 	s.budget.Give(s.client, len(pages)*bytesPerPage)
+	for cell := range s.reserved {
+		s.unreserve(cell)
+	}
 	s.unsent, s.queue, s.parked = map[int]uint64{}, nil, map[int][2]bool{}
 	return func(yield func(int) bool) {
 		for _, page := range order {

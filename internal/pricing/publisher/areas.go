@@ -176,11 +176,13 @@ func (k *ranking) trim() {
 }
 
 // Progress says how lately this node has found a range's prices right, if it holds the lease.
+// A replica that refuses still gives Zones, since a dormant region has no holder to ask.
 func (p *Publisher) Progress(id event.Range) (progress board.Progress, err error) {
 	err = errNoLease
 	p.with(id, func(r *priced, locked replica.Locked) {
-		if tenure := p.Leases.Tenure(id, r.load); p.holds(id, locked, tenure) && !locked.Abstains() {
-			progress, err = board.Progress{Zones: latestZones(r, tenure), Commit: r.Commit(p.region), Watermark: r.checkedAt}, nil
+		tenure := p.Leases.Tenure(id, r.load)
+		if progress.Zones = latestZones(r, tenure); p.holds(id, locked, tenure) && !locked.Abstains() {
+			progress.Commit, progress.Watermark, err = r.Commit(p.region), r.checkedAt, nil
 		}
 	})
 	return progress, err
