@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +22,11 @@ type ballast struct {
 	bytes  int64 // at least; 1 for a file that an earlier process left
 	busy   bool
 	tendAt time.Duration
+	// unsupported is set once the file system has been seen to reserve nothing.
+	unsupported bool
 }
+
+var errNothingReserved = errors.New("this file system reserves no room for a file, so a full disk may not mend itself: keep the data directory on ext4 or XFS")
 
 func (c *Manager) ballastPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, ballastName) }
 
@@ -29,7 +34,7 @@ func (c *Manager) ballastPath() string { return c.cfg.FS.PathJoin(c.cfg.Dir, bal
 // Beside long logs it is also enough to begin a drain, unless events might need that room: they leave the logs as much by themselves.
 func (c *Manager) ballastWanted() (bytes int64) {
 	reserve := c.cfg.DiskReserve
-	if reserve == 0 {
+	if reserve == 0 || c.ballast.unsupported {
 		return 0
 	}
 	for _, h := range c.holdings {
@@ -79,6 +84,7 @@ func (c *Manager) resizeBallast(bytes int64) {
 		c.ballast.bytes = bytes
 		if err != nil {
 			c.env.Logger().Warn("can't resize the ballast file", "bytes", bytes, "err", err)
+			c.ballast.unsupported = errors.Is(err, errNothingReserved)
 			c.ballast.bytes = leftBallast(fs, path)
 			c.ballast.tendAt = c.env.Uptime() + c.cfg.Interval
 		}
@@ -91,8 +97,24 @@ func allocate(fs vfs.FS, path string, bytes int64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Preallocate(0, bytes), file.Close()); err != nil {
+	if err := errors.Join(takeBlocks(file, bytes), file.Close()); err != nil {
 		return errors.Join(err, fs.Remove(path)) // it may have taken all the room that was left
+	}
+	return nil
+}
+
+// takeBlocks checks that the blocks were really taken, since Preallocate may do nothing and report no error.
+func takeBlocks(file vfs.File, bytes int64) error {
+	if err := file.Preallocate(0, bytes); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	const blockSize = 512
+	if stat, onDisk := info.Sys().(*syscall.Stat_t); onDisk && stat.Blocks*blockSize < bytes {
+		return errNothingReserved
 	}
 	return nil
 }
