@@ -13,3 +13,9 @@ A review of everyday operation found faults that the simulator can't show. Each 
 | REP6-9: reflection lacked a service | The list comes from the schema | |
 | gRPC's retry policies retried no refusal, since none was Trailers-Only | An answer that has not begun is sent as one frame, for streams too. net/http does that only after the handler returns, so the client's share of memory is now released when the stream closes | The first trial skipped that charge, which let a client that reads nothing hold 1,000 streams a connection for free |
 | Under a limit of one CPU a saturated node read as half busy, since Go rounds a quota up to 2 | `cores.Quota` reads the control groups | automaxprocs keeps its reader internal, and rounds too. Not tried under a real limit |
+| Pebble's `Preallocate` may reserve nothing | The ballast checks its blocks, warns once, and is not counted on | Writing the bytes: a backup would then copy them |
+
+## The console
+
+Every panel was drawn anew each second, which took away the focus and selected text. Panels are now patched in place by morphdom. The tooltip follows each draw. A hidden tab, a reload and a missing token no longer count as silence of the nodes.
+The demo sets its cap once however often it is pressed. At 390 px the regions stack, and tables wrap. `TestConsoleKeepsStillUnderItsUser` tries these in Chromium.

@@ -132,8 +132,10 @@ func TestConsoleOfTheDemo(t *testing.T) {
 	p.shows("#cell", `(?i)eta: count / mean\s+1 min\s+[1-9][\d,]* / [1-9]`)
 
 	p.press("#cap")
+	p.post(url + "/demo/cap") // as the second click of a double click would
 	p.shows("#cell", `(?s)×1\.5\s+×1\.5.*cap\s+[0-9a-f]{8}\s`)
 	p.shows("#east .caps", `Capped at ×1\.5.*storm`)
+	p.isNow("two presses have set one cap", `document.querySelectorAll("#east .caps p").length === 1`)
 	p.screenshot("console-cap.png")
 	p.press("#lift")
 	p.shows("#east .caps", "^$")
@@ -222,6 +224,9 @@ func TestConsoleOfASecuredCluster(t *testing.T) {
 		do(p, chromedp.SetValue(chromedp.CSS("#login input"), token))
 		p.press("#login button")
 	}
+	p.shows("#login[open]", "needs a token")
+	p.isNow("the dialog has the keyboard", `document.activeElement.name === "token"`)
+	p.isNow("a missing token is not called silence", `!/no answer/i.test(document.querySelector("#link").innerText)`)
 	logIn(writer)
 	p.shows("#refusal", "read")
 	logIn(c.token("--scope", "read"))

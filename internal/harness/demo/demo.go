@@ -28,6 +28,7 @@ type Demo struct {
 	cells   []event.Cell // of both cities
 	traffic *traffic
 	capped  atomic.Bool
+	capping sync.Mutex
 	stop    func()
 }
 
@@ -101,6 +102,11 @@ func (d *Demo) Concert(length time.Duration) {
 func (d *Demo) Cap(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, capPatience)
 	defer cancel()
+	d.capping.Lock()
+	defer d.capping.Unlock()
+	if d.capped.Load() {
+		return nil // two presses set one cap
+	}
 	var around []string
 	for _, cell := range h3.Cell(d.Stadium()).GridDisk(capRings) {
 		around = append(around, cell.String())

@@ -8,7 +8,7 @@ import { showDemo } from "./demo.js";
 import { colourings, HexMap, legend, viewOf } from "./map.js";
 import { busiestPlaces, nameOf, parsePlace } from "./places.js";
 import { capList, capOutlines, surgeList } from "./steering.js";
-import { $, button, count, el, every, partialMark } from "./view.js";
+import { $, button, count, el, every, partialMark, show } from "./view.js";
 
 // The map reads 1,951 cells around its centre, however far out it is zoomed. That bounds what an open console costs.
 const rings = 25;
@@ -35,7 +35,7 @@ class Region {
   }
 
   start() {
-    poll(1000, () => this.#readStatus(), () => this.#showStatus(null));
+    poll(1000, () => this.#readStatus(), (error) => this.#showStatus(null, error));
     this.reprice = poll(700, () => this.#readPrices(), (error) => this.#showPrices(new Map(), null, error));
     this.survey = poll(5000, () => this.#findActive(), () => this.#noteActive([]));
     poll(2000, async () => this.#showCaps((await ask(this.name, "/v1/caps")).caps), () => this.#showCaps([]));
@@ -51,13 +51,14 @@ class Region {
     this.#showStatus(status);
   }
 
-  #showStatus(status) {
+  // A region is called silent only if it was asked, and not while the tab is hidden or lacks a token.
+  #showStatus(status, failure) {
     this.status = status;
-    this.heard = true;
-    this.#part("").classList.toggle("partial", !status || status.partial);
-    this.#part(".title").replaceChildren(...titleBar(this.name, status));
-    this.#part(".cluster").replaceChildren(...(status ? clusterPanel(status) : []));
-    if (regions.every((region) => region.heard)) showLink();
+    this.heard = !failure?.unasked && !failure?.needsToken;
+    this.#part("").classList.toggle("partial", this.heard && (!status || status.partial));
+    show(this.#part(".title"), ...(this.heard ? titleBar(this.name, status) : [el("h2", this.name)]));
+    show(this.#part(".cluster"), ...(status ? clusterPanel(status) : []));
+    showLink();
   }
 
   // Windows cost far more to read than prices, so they are read rarely.
@@ -100,7 +101,7 @@ class Region {
 
   #showCaps(caps) {
     this.#caps = caps.filter((cap) => !cap.product || cap.product === (product || "default"));
-    this.#part(".caps").replaceChildren(...capList(this.#caps));
+    show(this.#part(".caps"), ...capList(this.#caps));
     this.outline();
   }
 
@@ -125,7 +126,7 @@ class Region {
 
   showSight(sight) {
     this.sight = sight;
-    if (place.selected) $("#cell").replaceChildren(...cellPanel(place.selected, regions.map((region) => region.sight)));
+    if (place.selected) show($("#cell"), ...cellPanel(place.selected, regions.map((region) => region.sight)));
     showSurges();
   }
 }
@@ -133,13 +134,13 @@ class Region {
 function showSurges() {
   const prices = regions.flatMap((region) => [...region.prices.values(), region.sight.price ?? {}]);
   const known = regions.some((region) => region.priced === place.centre);
-  $("#surging").replaceChildren(...surgeList(prices, known ? place.cells.length : 0, select));
+  show($("#surging"), ...surgeList(prices, known ? place.cells.length : 0, select));
 }
 
 function showLink() {
-  const [state, headline, detail] = linkState(regions);
+  const [state, headline, detail] = regions.every((region) => region.heard) ? linkState(regions) : ["", "Connecting…"];
   $("#link").className = state;
-  $("#link").replaceChildren(el("b", headline), detail);
+  show($("#link"), el("b", headline), detail);
 }
 
 // centreOf is the cell in the middle of the view, unless the cells around it would leave out a selected cell that is in sight.
@@ -196,7 +197,7 @@ function goTo(cell) {
 
 function colourBy(colouring) {
   place.colouring = colouring;
-  $("#legend").replaceChildren(...legend(colouring, colourBy));
+  show($("#legend"), ...legend(colouring, colourBy));
   for (const region of regions) region.draw();
 }
 
@@ -227,12 +228,18 @@ function failed(showNothing = () => {}) {
 // poll repeats a task that shows something. What it showed is taken down once the next answer fails or is overdue, or the tab is hidden.
 function poll(ms, task, showNothing) {
   const lapse = () => showNothing(new Error("no answer"));
-  document.addEventListener("visibilitychange", lapse);
+  const rest = () => showNothing(Object.assign(new Error("not asked"), { unasked: true }));
+  document.addEventListener("visibilitychange", rest);
   return every(ms, () => {
     const overdue = setTimeout(lapse, patienceMs);
     return task().finally(() => clearTimeout(overdue));
-  }, failed(showNothing));
+  }, (error) => (leaving ? rest() : failed(showNothing)(error)));
 }
+
+// A browser may fail the calls in progress as soon as a reload begins.
+let leaving = false;
+addEventListener("beforeunload", () => (leaving = true));
+addEventListener("pageshow", () => (leaving = false));
 
 function search(text) {
   try {
@@ -258,7 +265,7 @@ const regions = regionNames.map((name) => new Region(name));
 const chart = new Chart($("#chart"));
 const rechart = poll(1500, drawChart, () => chart.show());
 colourBy(place.colouring);
-$("#cell").replaceChildren(el("p.dim", "Send some events, or enter a place above, and click a cell."));
+show($("#cell"), el("p.dim", "Send some events, or enter a place above, and click a cell."));
 if (config.demo) showDemo();
 
 async function learn() {

@@ -54,8 +54,11 @@ function outline(cell) {
 
 export class HexMap {
   #caption = () => "";
+  #hovered = null;
+  #parent;
 
   constructor(parent, onMove, onPick) {
+    this.#parent = parent;
     this.deck = new Deck({
       parent,
       controller: { dragRotate: false },
@@ -65,8 +68,12 @@ export class HexMap {
       eventRecognizerOptions: { click: { time: Infinity } },
       onClick: ({ object }) => object && onPick(object),
       getCursor: ({ isHovering }) => (isHovering ? "pointer" : "grab"),
-      getTooltip: ({ object }) => object && `${object}  ${this.#caption(object)}`,
+      getTooltip: ({ object }) => (this.#hovered = object) && this.#tooltip(),
     });
+  }
+
+  #tooltip() {
+    return `${this.#hovered}  ${this.#caption(this.#hovered)}`;
   }
 
   look(viewState) {
@@ -83,6 +90,8 @@ export class HexMap {
   draw({ cells, selected, colouring }, prices, readings, capOutlines, whySilent) {
     const known = (cell) => ({ price: prices.get(cell), reading: readings.get(cell) });
     this.#caption = (cell) => colouring.caption(known(cell)) ?? whySilent(cell);
+    const tooltip = this.#parent.querySelector(".deck-tooltip"); // deck.gl renews it only when the pointer moves
+    if (tooltip && this.#hovered) tooltip.innerText = this.#tooltip();
     this.deck.setProps({
       layers: [
         new SolidPolygonLayer({

@@ -30,8 +30,9 @@ export function surgeList(prices, cellsKnown, pick) {
   const none = cellsKnown ? `The ${count(cellsKnown)} cells that are drawn are at ×1.0.` : "Some prices here can't be read yet.";
   const byCell = new Map(prices.filter((price) => price.multiplier > 1).map((price) => [price.cell, price]));
   const top = [...byCell.values()].sort((a, b) => b.multiplier - a.multiplier || b.demand - a.demand).slice(0, listed);
-  // The list is drawn anew about once a second, which a click may outlast.
-  const link = (cell) => Object.assign(button(cell), { onpointerdown: () => pick(cell), onclick: () => pick(cell) });
+  // The ids have a cell's row move with its rank. The ranks may change during a click, so a press picks too.
+  const link = (cell) => Object.assign(button(cell), { id: `pick-${cell}`, onpointerdown: () => pick(cell), onclick: () => pick(cell) });
   return [el("h3", "Surging most on the map"), !top.length ? el("p.dim", none) : el("table", el("tbody", top.map((price) =>
-    row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}${partialMark(price)}`)))))];
+    Object.assign(row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}${partialMark(price)}`)),
+      { id: `surge-${price.cell}` }))))];
 }

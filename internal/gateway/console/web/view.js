@@ -1,4 +1,5 @@
 // Building blocks of the page. Text only ever goes in as text: some of it, such as a source's name, is a client's.
+import morphdom from "morphdom";
 
 export const $ = (selector) => document.querySelector(selector);
 
@@ -9,6 +10,16 @@ export function el(spec, ...children) {
   element.className = classes.join(" ");
   element.append(...children.flat().filter((child) => child || child === 0));
   return element;
+}
+
+// show gives an element new contents, and changes only what differs. So a redraw leaves the
+// keyboard's focus, selected text and a click in progress where they were.
+export function show(element, ...children) {
+  const focused = element.contains(document.activeElement) && document.activeElement.id;
+  const next = element.cloneNode(false);
+  next.append(...children.filter(Boolean));
+  morphdom(element, next, { childrenOnly: true, onBeforeElUpdated: (shown, wanted) => { shown.onclick = wanted.onclick; } });
+  if (focused) document.getElementById(focused)?.focus({ preventScroll: true }); // moving an element takes its focus
 }
 
 export const row = (...cells) => el("tr", cells.map((cell) => el("td", cell)));
