@@ -190,7 +190,7 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			r := newRides(t, c, b, 1)
 			r.committedByEarlierRelease(0)
 			other := *r
-			otherBroker, fake := fakeBroker(t)
+			otherBroker, _ := fakeBroker(t)
 			other.broker = otherBroker
 			other.broker.create(1, r.topic, r.topic+".dead")
 			other.committedByEarlierRelease(0)
@@ -199,11 +199,6 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			other.awaitBoundary()
 			r.produce(0, 100)
 			r.readBy(100, first)
-			other.produce(0, 20)
-			second.reports(`records_total\{outcome="identity_reused"`, 20)
-			second.reports(`records_total\{outcome="duplicate"`, 0)
-			r.readBy(100, second)
-			fake.ShufflePartitionLeaders() // as the dead letters advise
 			other.produce(0, 20)
 			r.readBy(120, second)
 		},
@@ -326,11 +321,5 @@ func TestAnUpgradedClusterCountsNothingTwiceThatAnEarlierReleaseSentAcrossACut(t
 	finished := execute(file, finish...)
 	if got := c.totalsSoFar(cells[0]).RideRequest; got != 2 || finished.err != nil {
 		t.Errorf("the cluster counts %d of 2; send gave\n%s", got, finished)
-	}
-
-	// A replay shuts that release out of the other region before it sends anything.
-	late := batch{Source: "trace", FirstSeq: 2, Events: []event{{TimeMs: start.UnixMilli(), Cell: cells[0], Kind: "RIDE_REQUEST", Actor: 3}}}
-	if _, err := c.deliver(west, late); err == nil || !strings.Contains(err.Error(), "reserved") {
-		t.Errorf("the west answers the earlier release with %v", err)
 	}
 }

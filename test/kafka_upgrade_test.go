@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -11,8 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // shortNames is the last release whose sources were named for the topic and the partition alone.
@@ -92,17 +91,16 @@ var upgrades = map[string]func(upgrade){
 		u.produce(0, 100)
 		oldEast, oldWest := u.earlier(east), u.earlier(west)
 		u.readBy(100, oldEast, oldWest)
-		newEast := u.later(east) // beside its predecessor, as in a rolling restart
-		u.produce(0, 10)
-		u.readBy(110, oldEast)
 		oldEast.stop()
-		u.produce(0, 10)
-		u.readBy(120, newEast, oldWest)
+		newEast := u.later(east) // which waits for the west's to stop too
+		u.produce(0, 20)
+		u.readBy(120, oldWest)
 		u.fake.ShufflePartitionLeaders()
 		u.produce(0, 10)
-		u.readBy(130, newEast, oldWest)
+		u.readBy(130, oldWest)
 		oldWest.stop()
 		u.produce(0, 10)
+		u.readBy(140, newEast)
 		u.fake.ShufflePartitionLeaders()
 		u.produce(0, 10)
 		u.readBy(150, newEast, u.later(west))
@@ -151,7 +149,7 @@ var upgradesOnARealBroker = map[string]func(upgrade){
 func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 	long(t)
 	t.Parallel()
-	old := buildCommit(t, shortNames) // first, or a cluster would idle on the same cores meanwhile
+	old := buildAdmitted(t, shortNames) // first, or a cluster would idle on the same cores meanwhile
 	p := &pipeline{broker: startBroker(t), cluster: startCluster(t)}
 	scenarios := map[string]func(*testing.T){}
 	for _, flags := range []string{"default", "explicit"} {
@@ -212,25 +210,23 @@ func TestAnUpgradedKafkaSourceCountsEachRecordOnce(t *testing.T) {
 		r.produce(0, 20)
 		r.readBy(120, later)
 	}
-	scenarios["an earlier release that has left no trace reads on"] = func(t *testing.T) {
-		b, _ := fakeBroker(t)
-		bug, r := known.Bug(t, "REC-9"), newRides(t, p.cluster, b, 1)
-		r.produce(0, 10)
-		r.readBy(10, r.source())
-		r.sourceOf(old).caughtUp()
-		r.shouldCount(10, bug)
-	}
 	together(t, scenarios)
 }
 
+type addedFile struct{ path, text string }
+
 // buildCommit builds twinsurge as it was at a commit of this repository.
-func buildCommit(t *testing.T, commit string) string {
+func buildCommit(t *testing.T, commit string, added ...addedFile) string {
 	dir := t.TempDir()
 	archive := filepath.Join(dir, "source.tar")
 	if exec.Command(tool(t, "git"), "-C", "..", "archive", "-o", archive, commit).Run() != nil {
 		lacking(t, "the commit "+commit+" of the repository's history, which a shallow clone or an archive lacks (git fetch --unshallow)")
 	}
-	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "./cmd/twinsurge"}} {
+	for _, file := range added {
+		must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, file.path)), 0o700))
+		must(t, os.WriteFile(filepath.Join(dir, file.path), []byte(file.text), 0o600))
+	}
+	for _, args := range [][]string{{"tar", "xf", archive}, {"go", "build", "-buildvcs=false", "-trimpath", "./cmd/twinsurge"}} {
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Dir = dir
 		if out, err := cmd.CombinedOutput(); err != nil {

@@ -29,30 +29,11 @@ func (r *rides) shouldCount(n uint64, bug *known.Mark) {
 	}
 }
 
-// sendRespelt has a program send five rides whose identities version 4 spells otherwise than this one.
-func (r *rides) sendRespelt(program, region string, flags ...string) {
-	var lines string
-	for n := range 5 {
-		lines += fmt.Sprintf(`{"at": %d, "cell": %q, "id": %d, "began": "2026-01-01T18:30:00.250Z"}`+"\n", r.timeMs, r.cell, n)
-	}
-	mapping := fileWith(r.t, "m.yaml", copiedMapping+"identity: {source: began, seq: id, name: "+r.topic+"}")
-	args := []string{"send", fileWith(r.t, "rides.ndjson", lines), "--mapping", mapping, "--addr", r.cluster.any(region), "--region", region}
-	must(r.t, daemon(r.t, program, append(args, flags...)...).Wait())
-}
-
 func TestVersion4WorksBesideThisOne(t *testing.T) {
 	long(t)
 	t.Parallel()
 	old := buildCommit(t, "263c8dce")
-	c := startCluster(t, "--ranges", "8")
 	together(t, map[string]func(*testing.T){
-		"it sends another file of the same records": func(t *testing.T) {
-			b, _ := fakeBroker(t)
-			bug, r := known.Bug(t, "CONN-121"), newRides(t, c, b, 1)
-			r.sendRespelt(binary, east, "--source", "first")
-			r.sendRespelt(old, east, "--source", "second")
-			r.shouldCount(5, bug)
-		},
 		"its region is given the upgraded one's cursor": func(t *testing.T) {
 			bug, c := known.Bug(t, "OP-902"), startUpgradable(t, old)
 			c.gather(pricedCells[0], "RIDE_REQUEST", 100)

@@ -1,12 +1,10 @@
 package test
 
 import (
-	"bytes"
 	"cmp"
 	varint "encoding/binary"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -29,7 +27,7 @@ func startUpgradable(t *testing.T, old string) *cluster {
 func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 	long(t)
 	t.Parallel()
-	old := buildCommit(t, "263c8dce")
+	old := buildAdmitted(t, version4)
 	c := startCluster(t)
 	const plain = "time: {from: at, format: unix_ms}\ncell: cell\nkind: {from: kind}\nactor: {from: n}\nfare: {from: fare, unit: cents}\n"
 	named := func(name string) string {
@@ -69,13 +67,6 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 	together(t, map[string]func(*testing.T){
 		"a file by its places": halfSent("--mapping", fileWith(t, "m.yaml", plain), "--source", "growing", "--region", east),
 		"a file by its fields": halfSent("--mapping", named("exports"), "--source", "exported", "--region", east),
-		"that version is given a file that this one has respelt": func(t *testing.T) {
-			r := begin(t)
-			args := []string{"send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", c.dir, "--mapping", named("respelt")}
-			run(t, args...)
-			must(t, unless(daemon(t, old, args...).Wait() != nil, "it takes the file"))
-			r.counted(5)
-		},
 		"a file that has grown, and has no source": func(t *testing.T) {
 			r, mapping := begin(t), named("grown")
 			must(t, daemon(t, old, "send", fileWith(t, "rides.ndjson", lines(r, 0, 5)), "--dir", c.dir, "--mapping", mapping).Wait())
@@ -110,11 +101,19 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			eventually(t, "the east is resumed", func() error {
 				return execute("", "region", "resume", east, "--latest-disks", "--yes", "--addr", c.any(east)).err
 			})
-			sendBoth(binary, east)
+			for _, mapping := range []string{fileWith(t, "m.yaml", plain), named("upgraded")} {
+				fails(t, "finish the upgrade first", "send", fileWith(t, "rides.ndjson", lines(byFields, 0, 5)), "--mapping", mapping, "--dir", c.dir, "--region", east)
+			}
+			topic := begin(t) // of copies of a file that only the west has
+			topic.cluster, topic.cell, topic.timeMs = c, byFields.cell, byFields.timeMs
+			write(topic, 0, 5)
+			source := topic.source("--mapping", named("upgraded"), "--region", east)
+			source.reports("lag_known", 0)
 			c.kill(c.names(west)...)
 			c.start(c.names(west)...)
 			c.waitUntilHealthy()
 			sendBoth(binary, west)
+			source.reports(`records_total\{outcome="duplicate"`, 5)
 			byPlaces.counted(5)
 			byFields.counted(5)
 		},
@@ -134,7 +133,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			r.counted(9)
 		},
 		"two topics, and copies of one": func(t *testing.T) {
-			c := startCluster(t, "--ranges", "8") // the others' files would keep version 4 from beginning a topic
+			c := startCluster(t, "--ranges", "8") // the others' topics would have to be told apart from these
 			begin := func(t *testing.T) *rides {
 				b, _ := fakeBroker(t)
 				return newRides(t, c, b, 1)
@@ -201,7 +200,7 @@ func TestRecordsOfOneMillisecondKeepTheirOwnNames(t *testing.T) {
 func TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims(t *testing.T) {
 	long(t)
 	t.Parallel()
-	old := buildCommit(t, "263c8dce")
+	old := buildAdmitted(t, version4)
 	detailed := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, id: [cell, [id, number]]}")}
 	begin := func() (k, other *copied, original *rideSource) {
 		c := startCluster(t, "--ranges", "8")
@@ -228,66 +227,20 @@ func TestAMirrorOfWhatVersion4ReadsIsJudgedByThatVersionsClaims(t *testing.T) {
 	fails(t, `--distinct-from "rides"`, k.mirror.sourceArgs(k.wrong...)...)
 }
 
-func TestVersion4BeginsNoTopicWhoseRecordsItMightCountAgain(t *testing.T) {
+func TestASourceStopsAtARecordThatVersion4sMirrorSpellsOtherwise(t *testing.T) {
 	long(t)
 	t.Parallel()
-	old := buildCommit(t, "263c8dce")
-	refused := func(r *rides, flags ...string) {
-		out, err := exec.CommandContext(r.cluster.patiently(), old, r.sourceArgs(flags...)...).CombinedOutput()
-		must(r.t, unless(err != nil && strings.Contains(string(out), "upgrade this Kafka source"), "it ends with %v:\n%s", err, out))
-	}
-	record := func(r *rides, second int) []byte {
-		return fmt.Appendf(nil, `{"at": %d, "cell": %q, "id": 1, "began": "2026-01-01T18:30:%02d.250Z"}`, r.timeMs, r.cell, second)
-	}
-	write := func(r *rides, value []byte) { r.write([]*kgo.Record{{Topic: r.topic, Value: value}}) }
-	together(t, map[string]func(*testing.T){
-		"another mapping": func(t *testing.T) {
-			k := newCopied(t, startCluster(t, "--ranges", "8"))
-			k.add(20, time.Now(), true)
-			k.readBy(20, k.source(k.right...))
-			k.addToMirrorAlone(time.Now())
-			sound := k.mirror.sourceOf(old, k.right...)
-			k.readBy(21, sound)
-			refused(k.mirror, append(k.wrong, "--source-prefix", "other/", "--group", "other")...)
-			k.addToMirrorAlone(time.Now())
-			k.readBy(22, sound)
-		},
-		"another spelling": func(t *testing.T) {
-			b, _ := fakeBroker(t)
-			r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
-			mirror := newRides(t, r.cluster, b, 1)
-			mapping := fileWith(t, "m.yaml", copiedMapping+"identity: {id: began, name: rides}")
-			write(r, record(r, 0))
-			write(mirror, record(r, 0))
-			running := r.source("--mapping", mapping)
-			r.readBy(1, running)
-			refused(mirror, "--mapping", mapping)
-			r.counted(1)
-
-			// What the refused source has left changes the spelling of neither a file nor its successor.
-			r.cluster.run("send", fileWith(t, "copy.ndjson", string(record(r, 1))+"\n"), "--mapping", mapping, "--region", east)
-			write(r, record(r, 1))
-			running.reports(`records_total\{outcome="duplicate"`, 1)
-			write(mirror, record(r, 2))
-			r.readBy(3, mirror.source("--mapping", mapping))
-			write(r, record(r, 2))
-			write(r, record(r, 3))
-			r.readBy(4, running)
-		},
-		"it has begun before a record is respelt": func(t *testing.T) {
-			b, _ := fakeBroker(t)
-			r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
-			mirror := newRides(t, r.cluster, b, 1)
-			mapping := fileWith(t, "m.yaml", copiedMapping+"identity: {id: began, name: rides}")
-			write(r, bytes.Replace(record(r, 0), []byte(".250"), nil, 1)) // which both versions spell alike
-			first := r.source("--mapping", mapping)
-			r.readBy(1, first)
-			first.stop()
-			write(mirror, record(r, 1))
-			r.readBy(2, mirror.sourceOf(old, "--mapping", mapping))
-			write(r, record(r, 2))
-			fails(t, "another topic keeps version 4's reading", r.sourceArgs("--mapping", mapping)...)
-			r.counted(2)
-		},
-	})
+	old := buildAdmitted(t, version4)
+	b, _ := fakeBroker(t)
+	r := newRides(t, startCluster(t, "--ranges", "8"), b, 1)
+	mirror, mapping := newRides(t, r.cluster, b, 1), respeltMapping(t)
+	r.writeLines(strings.Replace(r.respelt(0, 1), ".250", "", 1)) // which both versions spell alike
+	first := r.source("--mapping", mapping)
+	r.readBy(1, first)
+	first.stop()
+	mirror.writeLines(r.respelt(1, 2))
+	r.readBy(2, mirror.sourceOf(old, "--mapping", mapping))
+	r.writeLines(r.respelt(2, 3))
+	fails(t, "another topic keeps version 4's reading", r.sourceArgs("--mapping", mapping)...)
+	r.counted(2)
 }

@@ -112,25 +112,6 @@ func TestAFileThatAnEarlierReleaseSentCountsOnce(t *testing.T) {
 	}
 }
 
-// The earlier release asks nothing first, and would store on every seq that a dead letter or a skipped record left free.
-func TestAFileCountsOnceIfAnEarlierReleaseSendsItLater(t *testing.T) {
-	long(t)
-	c := newCluster(t)
-	c.waitUntilHealthy()
-	s := newEarlierSending(cells[0])
-	must(t, s.again(c, "--region="+east).err)
-	for _, region := range []string{east, west} {
-		c.readAll(c.any(region), time.Now().UnixMilli(), 0)
-		if _, err := c.deliver(region, s.slice(0, 1)); err == nil || !strings.Contains(err.Error(), "reserved") {
-			t.Errorf("%s answers the earlier release with %v", region, err)
-		}
-	}
-	if again := s.again(c); again.err != nil || c.totalsSoFar(cells[0]).RideRequest != 10 {
-		t.Errorf("the file has 10 ride requests, and the cluster counts %d; the last run gave\n%s", c.totalsSoFar(cells[0]).RideRequest, again)
-	}
-	c.run("compare")
-}
-
 // A file is given a live sender's source by mistake. That sender has used some of the file's seqs, or all.
 func TestAFileThatAddsNothingLeavesItsSourceToItsSender(t *testing.T) {
 	long(t)

@@ -25,7 +25,7 @@ func (r *rides) sendTo(program, text, mapping, region string, flags ...string) e
 func TestAFileIsSentInOneWayThoughTheRegionsAreCutOff(t *testing.T) {
 	long(t)
 	t.Parallel()
-	old := buildCommit(t, "263c8dce")
+	old, refused := buildAdmitted(t, version4), buildCommit(t, version4)
 	c := startCluster(t, "--ranges", "8")
 	b, _ := fakeBroker(t)
 	const plain = copiedMapping + "columns: [at, cell, id]\n"
@@ -61,6 +61,9 @@ func TestAFileIsSentInOneWayThoughTheRegionsAreCutOff(t *testing.T) {
 			files[name], cases[name] = r, func(t *testing.T) {
 				runs := pair(r)
 				one, other := runs[first], runs[1-first]
+				if other.program == old { // which comes after the upgrade
+					other.program = refused
+				}
 				must(t, r.sendTo(one.program, one.text, one.mapping, east))
 				must(t, unless(r.sendTo(other.program, other.text, other.mapping, west) != nil, "the west takes it again"))
 				must(t, r.sendTo(one.program, one.text, one.mapping, west))
@@ -75,7 +78,7 @@ func TestAFileIsSentInOneWayThoughTheRegionsAreCutOff(t *testing.T) {
 		r := newRides(t, c, b, 1)
 		files[name], cases[name] = r, func(t *testing.T) {
 			must(t, r.sendTo(binary, first(r), plain, east))
-			must(t, unless(r.sendTo(binary, r.rowsOf(5), plain, west) != nil && r.sendTo(old, r.rowsOf(5), plain, west) != nil, "the west takes it"))
+			must(t, unless(r.sendTo(binary, r.rowsOf(5), plain, west) != nil && r.sendTo(refused, r.rowsOf(5), plain, west) != nil, "the west takes it"))
 			must(t, r.sendTo(binary, r.rowsOf(5), plain, east))
 		}
 	}

@@ -260,8 +260,8 @@ func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 			u.sendMore(west)
 			u.checkPrices(west)
 			stopReading()
-			if u.Version < 3 { // whose send may have given the file to the east, under other seqs
-				contains(t, newEarlierSending(cells[9]).again(u.cluster, "--region="+west).stderr, "send it once both regions are upgraded")
+			if u.Version < 5 { // whose send may give the file to the east, under other names
+				contains(t, newEarlierSending(cells[9]).again(u.cluster, "--region="+west).stderr, "finish the upgrade first")
 			}
 
 			stop()

@@ -7,6 +7,10 @@ func RegionURL(base, region string) string { return base + "/regions/" + region 
 // UnreachedHeader names the region in the answer of a node that could not pass a call on to it.
 const UnreachedHeader = "Twinsurge-Unreached"
 
+// ClientVersionHeader has the cluster version of the release whose Go library makes a call.
+// Nodes refuse the writes of libraries that are too old.
+const ClientVersionHeader = "Twinsurge-Client-Version"
+
 // In a request, ClusterHeader and RegionHeader name who may act on it: any other node refuses it as misdirected.
 // In an answer, they name who gave it.
 const (

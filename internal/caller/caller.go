@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -70,6 +71,8 @@ func InRegion(client *http.Client, region string) *http.Client {
 	return &copied
 }
 
+var version = fmt.Sprint(format.Base)
+
 type transport struct {
 	*Caller
 	region string
@@ -78,6 +81,7 @@ type transport struct {
 
 func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(t.forgettingHost(r.Context(), r.URL.Host))
+	r.Header.Set(apiv1.ClientVersionHeader, version)
 	for _, h := range [...][2]string{{"Authorization", t.authorization}, {apiv1.ClusterHeader, t.Cluster()}, {apiv1.RegionHeader, t.region}} {
 		if h[1] != "" {
 			r.Header.Set(h[0], h[1])

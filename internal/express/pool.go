@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -241,6 +244,7 @@ func (p *Pool) upgrade() (*connection, time.Duration) {
 		return nil, declinedGap
 	}
 	request.Header = socket.UpgradeHeader(protocol)
+	request.Header.Set(apiv1.ClientVersionHeader, fmt.Sprint(format.Base)) // nodes decline without it
 	response, err := p.HTTP.Do(request)
 	if err != nil {
 		return nil, failedGap

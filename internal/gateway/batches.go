@@ -47,45 +47,12 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	case req.Count == 0 && g.twinMayHideBatches(): // a count is given only for seqs that this region is known to have
 		return nil, errTwinTooOld
 	}
-	if req.Count == 0 && req.Page == 0 {
-		if err := g.refuseOldConnector(ctx, req.Source); err != nil {
-			return nil, err
-		}
-	}
 	found, err := g.askForBatches(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	found.TwinAwaitsUpgrade = new(g.twinLastRanBelow(5))
 	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
-}
-
-var errOldConnector = refusal.New(refusal.Invalid, "upgrade this Kafka source: it is of version 4, which can't tell whether its topic has copies "+
-	"of records that later connectors have named otherwise, and would count those twice")
-
-// refuseOldConnector is for a list of a source's first page, or for some batches without events.
-func (g *Gateway) refuseOldConnector(ctx context.Context, source string, reserved ...*apiv1.Batch) error {
-	if g.AnnouncesExcluded == nil {
-		return nil
-	}
-	var pages []uint64
-	for _, batch := range reserved {
-		pages = append(pages, batch.GetFirstSeq()>>event.PageBits)
-	}
-	excluded, err := g.AnnouncesExcluded(ctx, Reservations{g}, source, pages...)
-	if excluded {
-		return errOldConnector
-	}
-	return err
-}
-
-// Reservations reads senders' claims, whatever the caller's token admits.
-type Reservations struct{ *Gateway }
-
-func (r Reservations) Shards() int { return r.Cluster.Shards }
-
-func (r Reservations) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
-	return r.askForBatches(ctx, &apiv1.ListBatchesRequest{Source: source, Page: firstSeq >> event.PageBits, Skip: uint32(firstSeq % (1 << event.PageBits)), Count: uint32(count)})
 }
 
 // askForBatches asks the leader of the page's log.

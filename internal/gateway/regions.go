@@ -29,7 +29,7 @@ const clientHeader = "Twinsurge-Client"
 
 // proxiedHeaders leaves out Upgrade, since nothing would bound what an upgraded connection holds.
 var proxiedHeaders = []string{"Authorization", "Content-Type", "Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Twinsurge-Keep-Alive", apiv1.GatheredHeader,
-	apiv1.ClusterHeader, apiv1.RegionHeader}
+	apiv1.ClusterHeader, apiv1.RegionHeader, apiv1.ClientVersionHeader}
 
 func regionPath(region event.Region) string { return apiv1.RegionURL("", region.String()) }
 

@@ -42,9 +42,6 @@ func (g *Gateway) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.Send
 		return nil, err
 	}
 	parts, err := g.partsOf(v.Client, req)
-	if err == nil && events == 0 {
-		err = g.refuseOldConnector(ctx, req.Batches[0].GetSource(), req.Batches...)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -22,12 +23,12 @@ const earlierClientID = "twinsurge"
 // earlier is what Kafka's groups show of connectors of earlier releases on one topic.
 type earlier struct {
 	began   bool            // one has read the topic, or may have
-	running bool            // one is in a group now
 	epochs  map[int32]int32 // by partition, the latest leader epoch that one has committed
 	offsets map[int32]int64 // and the latest offset
 
 	// These are from the cluster, for partitions that have no boundary yet.
 	shared     map[int32]*sharedEnd // the partitions whose short name other records have too
+	ends       map[int32]int64      // the partitions' end offsets
 	leaderless []int32              // those that could not be compared with it
 }
 
@@ -38,8 +39,14 @@ func (e earlier) boundary(partition, epoch int32, was boundary, known bool) boun
 	switch end, shared := e.shared[partition]; {
 	case shared && !known:
 		return boundary{FullFrom: max(epoch, read) + 1, Shared: end}
-	case e.running, !known && e.began, known && committed && read >= was.FullFrom:
-		return boundary{FullFrom: max(epoch, read) + 1, Open: true}
+	case !known && e.began:
+		b := boundary{FullFrom: max(epoch, read) + 1}
+		if end, listed := e.ends[partition]; listed { // the nodes refuse that release, so it sends no later record
+			b.Shared = &sharedEnd{Sent: max(end, e.offsets[partition])}
+		}
+		return b
+	case known && committed && read >= was.FullFrom:
+		return boundary{FullFrom: max(epoch, read) + 1}
 	case known:
 		return boundary{FullFrom: was.FullFrom}
 	}
@@ -68,8 +75,7 @@ func findEarlier(ctx context.Context, admin *kadm.Client, topic, own, store stri
 		}
 		topics := group.JoinTopics() // none are shown during a rebalance
 		if slices.ContainsFunc(group.Members, isEarlier) && (len(topics) == 0 || slices.Contains(topics, topic)) {
-			found.began = true
-			found.running = true
+			return found, fmt.Errorf("a source of version 3 or earlier is in the group %s: stop it, and this one will go on", name)
 		}
 		byDefault := name == groupPrefix+"east" || name == groupPrefix+"west"
 		if byDefault && !upgraded && len(group.Members) == 0 && len(offsets.Fetched) == 0 { // it died before its first commit

@@ -60,12 +60,13 @@ type names struct {
 // boundary divides a partition's records by leader epoch. FullFrom only rises, and only while Open.
 type boundary struct {
 	FullFrom int32 `json:"full_from"` // records of earlier epochs have short names
-	Open     bool  `json:"open"`      // that epoch has not begun, and an earlier release may live to read it
-	// Shared ends the short names sooner, if they are also those of other records. Such a boundary is never open.
+	Open     bool  `json:"open"`      // drawn by version 4 or 5, whose nodes let an earlier release read that epoch too
+	// Shared ends the short names sooner, at an offset. Versions 4 and 5 heed it, but set it only if other records shared the name.
+	// Such a boundary is never open.
 	Shared *sharedEnd `json:"shared,omitempty"`
 }
 
-// sharedEnd says which records an earlier release may have stored under a shared name, once that release has stopped.
+// sharedEnd says which records an earlier release may have stored under a short name, once that release has stopped.
 type sharedEnd struct {
 	Sent    int64  `json:"sent"`              // those before this offset,
 	Refused []span `json:"refused,omitempty"` // but for these, whose identities other records had taken

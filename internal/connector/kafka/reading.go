@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -17,6 +16,20 @@ import (
 
 // mendedReading marks a stored scheme whose topic version 4 has not read.
 const mendedReading = 5
+
+// awaitUpgrade waits until neither region runs a version whose connectors name records differently.
+func (s *Source) awaitUpgrade(ctx context.Context) error {
+	for {
+		err := stored.CheckUpgraded(ctx, s.Cluster, registrySource, s.WithoutTwin)
+		if err != stored.ErrAwaitsUpgrade {
+			return explainForbidden(err)
+		}
+		s.Logger.Warn("waiting for the upgrade of both regions", "why", err)
+		if err := pause(ctx, startRetryEvery); err != nil {
+			return err
+		}
+	}
+}
 
 // firstReading returns how a topic without a stored scheme is to be read. A mirror follows its original.
 func (s *session) firstReading(ctx context.Context) (int, error) {
@@ -41,20 +54,41 @@ func (s *session) readingOfIdentity(ctx context.Context) (int, error) {
 	return mendedReading, nil
 }
 
-// storedReading is for a topic whose stored scheme has version 4's reading. That version stores one before the nodes can refuse it,
-// so a topic of which it has read nothing follows one that is respelt.
-func (s *session) storedReading(ctx context.Context) (int, error) {
-	if s.decoder.Identity == nil {
-		return 0, nil
+// dropUnusedReading is for a topic at which the nodes refused a source of version 4. That source may
+// have stored its scheme in Kafka first, which reads as version 4's reading. The topic gets the mended
+// one if its offsets show it, or if the cluster knows the identity from later connectors alone.
+func (s *session) dropUnusedReading(ctx context.Context) error {
+	first, _, err := s.loadSchemes(ctx)
+	was := first.ByPrefix[s.Prefix]
+	if err != nil || was.By == "" || was.Reading == mendedReading {
+		return err
 	}
-	if respelt, err := stored.RespeltClaim(s.decoder.Identity).Made(ctx, s.Cluster); !respelt {
-		return 0, err
+	if reading, err := s.provenReading(ctx, was.scheme); reading != mendedReading || err != nil {
+		return err
 	}
-	beginnings, beginningsErr := s.offsetsAt(ctx, s.fromMs())
+	return s.updateSchemes(ctx, func() (map[int32]*storedSchemes, error) {
+		first, all, err := s.loadSchemes(ctx)
+		if now := first.ByPrefix[s.Prefix]; now.By == was.By {
+			now.Reading = mendedReading
+			first.ByPrefix[s.Prefix] = now
+		}
+		return all, err
+	})
+}
+
+// provenReading returns version 4's reading in any doubt.
+func (s *session) provenReading(ctx context.Context, of scheme) (int, error) {
 	progress, err := s.progress(ctx)
-	hasRead := func(r groupOffset) bool { return r.stamp.Scheme != "" || r.At > beginnings[r.Partition] }
-	if err = cmp.Or(err, beginningsErr); err != nil || slices.ContainsFunc(progress, hasRead) {
+	for _, r := range progress {
+		if r.stamp.Scheme != "" && parseScheme(r.stamp.Scheme).By == of.By {
+			return r.stamp.Reading, err
+		}
+	}
+	if err != nil || s.decoder.Identity == nil || s.scheme.By != of.By {
 		return 0, err
+	}
+	if registered, err := s.sharedClaim().Made(ctx, s.Cluster); !registered {
+		return 0, explainForbidden(err)
 	}
 	return s.readingOfIdentity(ctx)
 }
@@ -98,7 +132,7 @@ func (s *session) keepNames(ctx context.Context, d *decoded) error {
 		doubted[i], respelt[r] = r.Former, true
 	}
 	if anyRespelt && !kept {
-		if err := s.claimSpelling(ctx); err != nil {
+		if err := s.checkNoneKeepsVersion4(ctx); err != nil {
 			return err
 		}
 	}
@@ -110,26 +144,14 @@ func (s *session) keepNames(ctx context.Context, d *decoded) error {
 	return err
 }
 
-// claimSpelling must succeed before a record is sent under another name than version 4 gives it.
-func (s *session) claimSpelling(ctx context.Context) error {
-	err := s.checkNoneKeepsVersion4(ctx)
-	if err != nil || s.respells {
-		return err
-	}
-	if err = stored.Store(ctx, s.Cluster, stored.RespeltClaim(s.decoder.Identity)); err == nil {
-		err = stored.Store(ctx, s.Cluster, stored.ExcludeAll()...)
-	}
-	s.respells = err == nil
-	return err
-}
-
 // checkNoneKeepsVersion4 fails if another topic has that reading under the same identity, since either might be the first to send a record.
 func (s *session) checkNoneKeepsVersion4(ctx context.Context) (err error) {
 	var rival bool
-	if s.respells { // so no announcement counts
+	if s.unannounced { // and the nodes take no more announcements
 		rival, err = stored.Version4Claim(s.decoder.Identity).Made(ctx, s.Cluster)
 	} else {
 		rival, err = stored.KeepsVersion4(ctx, s.Cluster, s.decoder.Mapping, s.Prefix)
+		s.unannounced = !rival && err == nil
 	}
 	if !rival || err != nil {
 		return err

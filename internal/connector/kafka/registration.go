@@ -91,14 +91,9 @@ func (s *session) ownScheme() namedScheme {
 	return namedScheme{s.decoder.Identity.Name, s.scheme}
 }
 
-// schemeClaims register the scheme, for connectors of this version and of version 4.
+// schemeClaims register the scheme.
 func (s *session) schemeClaims() []stored.Claim {
-	claims := registeredSchemes.Member(s.ownScheme().encode())
-	if s.respells {
-		claims = append(claims, stored.RespeltClaim(s.decoder.Identity))
-		return append(claims, stored.ExcludeAll()...)
-	}
-	return append(claims, stored.ExcludeOthers(scheme{By: s.scheme.By, Events: s.scheme.Events}.String())...)
+	return registeredSchemes.Member(s.ownScheme().encode())
 }
 
 // admittedClaim says that the topic has been checked against the schemes of both regions.

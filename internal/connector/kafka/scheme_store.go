@@ -160,11 +160,6 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 		}
 	}
 	next := was
-	if claimed && was.Reading != mendedReading && s.standing != running {
-		if next.Reading, err = s.storedReading(ctx); err != nil {
-			return update, err
-		}
-	}
 	switch {
 	case was.By == "" && s.ReplacesIdentity != "": // a mirror that is first read now
 		next.scheme, next.NotBeforeMs = s.scheme, s.firstFromMs

@@ -53,7 +53,7 @@ type session struct {
 
 	registration registration // owned by the goroutine that fetches, once there is one
 	standing     standing
-	respells     bool // it has sent a record that version 4 names otherwise
+	unannounced  bool // version 4 is known not to have announced this identity
 }
 
 func (source *Source) runSession(ctx context.Context) error {
@@ -77,7 +77,7 @@ func (source *Source) runSession(ctx context.Context) error {
 	if err := whenReady(ctx, s.Logger, func() error { return s.names.settle(ctx, s.epochs) }); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{s.checkMembers, s.findBeginning, s.claimScheme} {
+	for _, step := range []func(context.Context) error{s.checkMembers, s.dropUnusedReading, s.findBeginning, s.claimScheme} {
 		if err := whenReady(ctx, s.Logger, func() error { return step(ctx) }); err != nil {
 			return err
 		}

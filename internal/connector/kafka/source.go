@@ -76,11 +76,8 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	if err := s.decoder.CheckGrid(s.Cluster.Grid()); err != nil {
 		return err
 	}
-	for s.Cluster.ClusterName() == "" {
-		s.Logger.Info("waiting for the nodes to give the cluster's name; those of an earlier release don't, so upgrade them first")
-		if err := pause(ctx, startRetryEvery); err != nil {
-			return err
-		}
+	if err := s.awaitUpgrade(ctx); err != nil {
+		return err
 	}
 	err = startingOver(ctx, s.Logger, s.runSession)
 	if errors.Is(err, kerr.GroupAuthorizationFailed) {

@@ -85,6 +85,7 @@ func (s *session) askCluster(ctx context.Context, found *earlier, epochs map[int
 	}
 	q := &inquiry{session: s, lister: stored.Lister{Client: s.Cluster}, epochs: epochs,
 		starts: listOffsets(ctx, s.admin.ListStartOffsets, s.Topic), ends: listOffsets(ctx, s.admin.ListEndOffsets, s.Topic)}
+	found.ends = q.ends
 	var partitions []int32
 	for partition := range epochs {
 		_, hasStart := q.starts[partition]
@@ -158,9 +159,9 @@ func (q *inquiry) findSharing(ctx context.Context, partition int32, found *earli
 			}
 		}
 	}
-	if shared && (found.running || q.lister.CutOff) { // so how far the earlier release gets isn't known yet
+	if shared && q.lister.CutOff { // so how far the earlier release got isn't known yet
 		return fmt.Errorf("the cluster has other events under the source %s, as of another Kafka cluster or --mapping, so this connector starts "+
-			"once those of the earlier release have stopped, and the regions hear each other", q.names.short(partition))
+			"once the regions hear each other", q.names.short(partition))
 	} else if shared {
 		found.shared[partition] = &end
 	}

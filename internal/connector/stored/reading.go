@@ -22,13 +22,11 @@ func Version4Claim(id *mapping.Identity) Claim {
 	return Claim{Source: id.Name + "/%%", Content: "reading 4 of " + id.Digest()}
 }
 
-// RespeltClaim says that a topic's records get other names under an identity than version 4 gives them. It is made before that version is excluded.
-func RespeltClaim(id *mapping.Identity) Claim {
-	return Claim{Source: Version4Claim(id).Source, Content: "reading 5 of " + id.Digest()}
-}
-
 // KafkaPrefix is a Kafka source's --source-prefix by default.
 const KafkaPrefix = "kafka/"
+
+// RegistrySource has the claims that hold under every --source-prefix.
+const RegistrySource = KafkaPrefix + "identities"
 
 // AnnouncedBits is how many bits of its scheme's hash a Kafka source of version 4 announces, each by a claim.
 const AnnouncedBits = 24
@@ -41,11 +39,10 @@ func AnnouncedBit(scheme string, i int) int {
 
 // BitClaim announces a bit under a --source-prefix.
 func BitClaim(prefix string, i, value int) Claim {
-	return Claim{Source: prefix + announcerSuffix, Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
+	return Claim{Source: prefix + "claims", Content: fmt.Sprintf(`"schemes" bit %d is %d`, i, value)}
 }
 
 // KeepsVersion4 reports whether a topic is read as version 4 did under a mapping's identity: by this version, or by that one under a prefix.
-// An announcement yields to a RespeltClaim, whose maker saw none: a source that announced just then has been refused.
 func KeepsVersion4(ctx context.Context, c Reservations, m *mapping.Mapping, prefix string) (bool, error) {
 	if kept, err := Version4Claim(m.Identity).Made(ctx, c); client.ReasonOf(err) == client.Forbidden {
 		return false, fmt.Errorf("the token must admit every source that begins with %s/: %w", m.Identity.Name, err)
@@ -65,11 +62,8 @@ func KeepsVersion4(ctx context.Context, c Reservations, m *mapping.Mapping, pref
 	made, err := WhichMade(ctx, c, bits...)
 	if client.ReasonOf(err) == client.Forbidden { // nor could that version announce, under this token
 		return false, nil
-	} else if err != nil || slices.Contains(made, false) {
-		return false, err
 	}
-	respelt, err := RespeltClaim(m.Identity).Made(ctx, c)
-	return !respelt, err
+	return err == nil && !slices.Contains(made, false), err
 }
 
 // Page is one page of a source's seqs.

@@ -4,6 +4,7 @@ package stored
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -63,26 +64,39 @@ func NameRefused(source string, err error) bool {
 	return client.ReasonOf(err) == client.Invalid && event.SpreadOf(source) > 0 && strings.Contains(err.Error(), "source: ")
 }
 
-// TwinAwaitsUpgrade reports whether the other region may have events from version 4's connectors that this one has yet to get.
-// A region of version 4 says so too, so that a file is read alike in both.
-// It waits while a backlog is crossing, as one does just after that region's upgrade.
-func TwinAwaitsUpgrade(ctx context.Context, c *client.Client, source string) (bool, error) {
-	return awaitsUpgrade(func() (*apiv1.ListBatchesResponse, error) { return c.ListBatchesAt(ctx, source, 0, 1) })
+// ErrAwaitsUpgrade is the refusal of CheckUpgraded.
+var ErrAwaitsUpgrade = errors.New("a region still runs cluster version 4 or earlier, and admits programs that name records differently: " +
+	"finish the upgrade first. If the other region gets none of these records, give --without-other-region")
+
+// CheckUpgraded fails with ErrAwaitsUpgrade unless both regions have been heard at version 5 or
+// later, so that old and new connectors never write at once. withoutTwin exempts the other region.
+// source is any that the token admits.
+func CheckUpgraded(ctx context.Context, c *client.Client, source string, withoutTwin bool) error {
+	if c.ClusterName() == "" { // nodes before version 4 have none
+		return ErrAwaitsUpgrade
+	}
+	res, err := c.ListBatchesAt(ctx, source, 0, 1)
+	if err == nil && (res.TwinAwaitsUpgrade == nil || *res.TwinAwaitsUpgrade && !withoutTwin) {
+		return ErrAwaitsUpgrade
+	}
+	return err
 }
 
-func awaitsUpgrade(list func() (*apiv1.ListBatchesResponse, error)) (bool, error) {
+// AwaitBacklog waits while the other region's backlog is crossing, as it does just after an upgrade.
+// The backlog may have events and claims from version 4's connectors.
+func AwaitBacklog(ctx context.Context, c *client.Client, source string) error {
 	var reached int64
 	for moved := time.Now(); ; time.Sleep(timing.Beat) {
-		res, err := list()
-		if err != nil || res.TwinAwaitsUpgrade == nil || *res.TwinAwaitsUpgrade {
-			return err == nil, err
+		res, err := c.ListBatchesAt(ctx, source, 0, 1)
+		if err != nil {
+			return err
 		}
 		east, west := res.Watermarks.GetEast(), res.Watermarks.GetWest()
 		if min(east, west) > reached {
 			reached, moved = min(east, west), time.Now()
 		}
 		if event.Millis(max(east, west)-reached) < timing.Partial || time.Since(moved) > timing.Fresh {
-			return false, nil
+			return nil
 		}
 	}
 }

@@ -43,14 +43,3 @@ func TestAListWaitsForTheTwinToHaveTheReservationsUnlessItIsCutOff(t *testing.T)
 		})
 	}
 }
-
-func TestARegionOfVersion4KeepsItsReadingToo(t *testing.T) {
-	for says, want := range map[*bool]bool{nil: true, new(true): true, new(false): false} {
-		got, err := awaitsUpgrade(func() (*apiv1.ListBatchesResponse, error) {
-			return &apiv1.ListBatchesResponse{TwinAwaitsUpgrade: says}, nil
-		})
-		if got != want || err != nil {
-			t.Errorf("got %v, %v; want %v", got, err, want)
-		}
-	}
-}

@@ -15,8 +15,8 @@ import (
 // agree sees to it that both regions get a file in one way. They can't tell each other in a cut, so only the plain way
 // needs no word from the other region. Any other is begun only once both have its claims, and neither has a rival's.
 func (w way) agree(ctx context.Context, c *client.Client) error {
-	if c.ClusterName() == "" || w.isNewReplay() && w.oddity() == "" {
-		return nil // version 3 can't list claims
+	if w.isNewReplay() && w.oddity() == "" {
+		return nil
 	}
 	if renewed, err := w.renew(ctx, c); renewed || err != nil {
 		return err

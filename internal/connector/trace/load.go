@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
@@ -173,7 +174,6 @@ type Load struct {
 
 	// KeepNames sets these, if version 4 may read the file otherwise.
 	kept         bool // it keeps that reading
-	respells     bool // some of its records have other names
 	twoSpellings bool // the two readings would name some record otherwise
 
 	firstMended bool // the file was begun while its first row took no place
@@ -204,6 +204,9 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
 	u.neverReused = l.byFields() && l.Mapping.Identity.Vouches()
+	if err := stored.CheckUpgraded(ctx, c, u.result.Source, l.WithoutTwin); err != nil {
+		return u.result, err
+	}
 	var numbering numbering
 	var err error
 	if l.byFields() {
@@ -216,9 +219,6 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	}
 	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
-	}
-	if err == nil && l.respells {
-		err = excludeVersion4(ctx, c)
 	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"

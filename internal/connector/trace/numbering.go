@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
@@ -29,8 +28,6 @@ const apart = 1 << 62
 
 // chooseNumbering returns the one under which the file has the very batches that the cluster
 // remembers of the source. Under any other, an event that is stored could land on a free seq.
-// If the two differ, or a replay's times may, it reserves the seqs and asks again, so that the earlier release adds nothing after that answer.
-// A file that can add nothing reserves nothing: its source may be another sender's, which would be shut out.
 // For a replay it also sets the survey's origin: see storedOrigin.
 func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (numbering, error) {
 	source, hasGaps := u.result.Source, survey.Places > uint64(survey.Events)
@@ -46,17 +43,7 @@ func (l Load) chooseNumbering(ctx context.Context, u *upload, survey *Survey) (n
 	case err != nil:
 		return 0, err
 	}
-	n, adds, err := l.askNumbering(ctx, &stored.Lister{Client: u.client}, source, survey)
-	mayDiffer := hasGaps || l.StartGiven && stored.Upgraded(u.client)
-	if err != nil || !adds || !mayDiffer {
-		return n, err
-	}
-	u.toReserve = survey.Places
-	if err := u.reserve(ctx); err != nil {
-		return 0, err
-	}
-	n, _, err = l.askNumbering(ctx, &stored.Lister{Client: u.client, Reserved: true}, source, survey)
-	return n, err
+	return l.askNumbering(ctx, &stored.Lister{Client: u.client}, source, survey)
 }
 
 var errMayHaveBegunElsewhere = errors.New("the other region is cut off, and an earlier release may have begun this replay there with other times: " +
@@ -68,7 +55,7 @@ var errMayBeNumberedOtherwise = errors.New("the file has dead letters or skipped
 var errFirstRowChanged = errors.New("the file's first row has changed, and only the other region, which is cut off, can tell how its rows were numbered: " +
 	"finish it there, or once the regions hear each other")
 
-func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source string, survey *Survey) (_ numbering, adds bool, _ error) {
+func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source string, survey *Survey) (numbering, error) {
 	found, err := storedBatches(ctx, lister, source, survey.Places)
 	if err == nil && len(found) == 0 { // a mapping with more shapes spreads the same records over more seqs
 		found, err = storedBatches(ctx, lister, source, survey.Places*mapping.MaxShapes)
@@ -81,16 +68,16 @@ func (l Load) askNumbering(ctx context.Context, lister *stored.Lister, source st
 	}
 	switch {
 	case err == nil && len(found) == 0 && l.firstMended && lister.CutOff:
-		return 0, false, errFirstRowChanged
+		return 0, errFirstRowChanged
 	case len(found) == 0 && l.firstMended:
-		return firstApart, true, err
+		return firstApart, err
 	case err != nil || len(found) == 0:
-		return byRecord, true, err
+		return byRecord, err
 	}
 	survey.begun = true
 	if l.Replay {
 		if survey.origin, err = l.storedOrigin(found, l.inFile(*survey), survey.Earliest.Time); err != nil {
-			return 0, false, err
+			return 0, err
 		}
 	}
 	return found.numbering(source, l.numberings(), func(n numbering) iter.Seq2[Record, error] { return l.records(l.inFile(*survey), n, survey.origin) })
@@ -112,17 +99,6 @@ func (l Load) numberings() []numbering {
 		return []numbering{byRecord, byEvent, firstApart}
 	}
 	return []numbering{byRecord, byEvent}
-}
-
-// reserveEvery is half the time for which a reservation covers what is sent.
-const reserveEvery = 10 * time.Second
-
-func (u *upload) reserve(ctx context.Context) error {
-	if time.Since(u.reservedAt) < reserveEvery {
-		return nil
-	}
-	u.reservedAt = time.Now()
-	return u.client.Reserve(ctx, u.result.Source, u.toReserve)
 }
 
 // batches is what the cluster remembers of a source, in order of first seq.
@@ -151,17 +127,17 @@ func storedBatches(ctx context.Context, lister *stored.Lister, source string, se
 	return found, nil
 }
 
-// numbering also reports whether the file then has an event for a free seq.
-func (stored batches) numbering(source string, among []numbering, records func(numbering) iter.Seq2[Record, error]) (_ numbering, adds bool, _ error) {
+// numbering returns the first under which the records make up every stored batch.
+func (stored batches) numbering(source string, among []numbering, records func(numbering) iter.Seq2[Record, error]) (numbering, error) {
 	for _, n := range among {
-		if matching, free, err := stored.compare(records(n)); err != nil || matching == len(stored) {
-			return n, free > 0, err
+		if matching, _, err := stored.compare(records(n)); err != nil || matching == len(stored) {
+			return n, err
 		}
 	}
 	if _, free, err := stored.compare(records(byRecord)); err != nil || free == 0 { // nothing can be added, and the cluster judges the rest
-		return byRecord, false, err
+		return byRecord, err
 	}
-	return 0, false, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
+	return 0, &client.Error{Reason: client.IdentityReused, Message: fmt.Sprintf("the source %q has other events than this file and mapping give, "+
 		"and sending it could count some twice; send it with the mapping that it had, or give other content a --source of its own", source)}
 }
 

@@ -65,7 +65,7 @@ func TestAGrowingFileCountsOnceWhoeverBeganItAndHoweverItsMappingIsMended(t *tes
 			if grow(); len(file) > 0 && r.IntN(2) == 0 {
 				file[r.IntN(len(file))], mended = true, true
 			}
-			n, _, err := stored.numbering("rides", []numbering{byRecord, byEvent}, file.records)
+			n, err := stored.numbering("rides", []numbering{byRecord, byEvent}, file.records)
 			if err != nil && (began == byRecord || !mended) {
 				t.Fatalf("seed %d: %v", seed, err)
 			} else if err == nil {

@@ -26,22 +26,11 @@ func (l *Load) KeepNames(ctx context.Context, c *client.Client, file *io.Section
 		return err
 	}
 	former, err := stored.FormerPages(ctx, c, l.Mapping.Shapes, respelt, kept)
-	for r := range respelt {
-		l.respells = l.respells || !former[r.Former]
-	}
 	if l.kept = kept; kept {
 		l.Mapping = l.Mapping.AsVersion4()
 	}
 	l.Mapping = l.Mapping.Keeping(func(source []byte, seq uint64) bool { return former[stored.PageOf(string(source), seq)] })
 	return err
-}
-
-// excludeVersion4 keeps that version's Kafka sources from beginning a topic, if the token allows it.
-func excludeVersion4(ctx context.Context, c *client.Client) error {
-	if err := stored.Store(ctx, c, stored.ExcludeAll()...); client.ReasonOf(err) != client.Forbidden {
-		return err
-	}
-	return nil
 }
 
 // mendedClaim comes before the fileClaim of a file that has the mended reading.
@@ -51,8 +40,10 @@ func mendedClaim(source string) stored.Claim {
 
 // keepsVersion4 is for a file whose records carry their identities.
 func (l Load) keepsVersion4(ctx context.Context, c *client.Client, source string) (bool, error) {
-	if unheard, err := stored.TwinAwaitsUpgrade(ctx, c, source); unheard || err != nil {
-		return unheard, err
+	if err := stored.CheckUpgraded(ctx, c, source, l.WithoutTwin); err != nil {
+		return false, err
+	} else if err := stored.AwaitBacklog(ctx, c, source); err != nil {
+		return false, err
 	} else if _, err := (&stored.Lister{Client: c}).Page(ctx, source, 0); err != nil {
 		return false, err
 	}
@@ -135,7 +126,7 @@ func (l Load) hasTwoContents(survey Survey) bool {
 
 // followEarlierRuns learns how a file that is sent by its records' places has been read.
 func (l *Load) followEarlierRuns(ctx context.Context, c *client.Client, source string, survey Survey) error {
-	if l.Mapping.Columns != nil && !survey.firstUnplaced && c.ClusterName() != "" {
+	if l.Mapping.Columns != nil && !survey.firstUnplaced {
 		held, err := stored.WhichHeld(ctx, c, firstRowClaim(source, true), firstRowClaim(source, false))
 		if err != nil {
 			return err
@@ -147,21 +138,17 @@ func (l *Load) followEarlierRuns(ctx context.Context, c *client.Client, source s
 	return err
 }
 
-// chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places,
-// or if that version may have begun it in the other region.
+// chooseReading returns version 4's mapping if only that gives what the cluster has of a file that is sent by its records' places.
 func (l Load) chooseReading(ctx context.Context, c *client.Client, source string, survey Survey) (*mapping.Mapping, error) {
 	if !l.Mapping.ReadOtherwiseBy4() {
 		return l.Mapping, nil
 	}
 	mended := l.Mapping
-	unheard, err := stored.TwinAwaitsUpgrade(ctx, c, source)
-	if err != nil {
+	if err := stored.AwaitBacklog(ctx, c, source); err != nil {
 		return mended, err
 	}
 	found, err := storedBatches(ctx, &stored.Lister{Client: c}, source, survey.Places)
-	if len(found) == 0 && unheard {
-		return mended.AsVersion4(), err
-	} else if err != nil || len(found) == 0 {
+	if err != nil || len(found) == 0 {
 		return mended, err
 	}
 	for _, l.Mapping = range []*mapping.Mapping{mended, mended.AsVersion4()} {

@@ -22,8 +22,6 @@ type upload struct {
 	room    chan struct{} // holds one for each pending batch
 
 	neverReused bool
-	toReserve   uint64 // so many seqs from the first
-	reservedAt  time.Time
 
 	mu      sync.Mutex
 	result  Result
@@ -35,9 +33,6 @@ type upload struct {
 func (u *upload) queue(ctx context.Context, records []Record) error {
 	if len(records) == 0 {
 		return nil
-	}
-	if err := u.reserve(ctx); err != nil {
-		return err
 	}
 	select {
 	case u.room <- struct{}{}:
@@ -62,7 +57,7 @@ func (u *upload) queue(ctx context.Context, records []Record) error {
 
 // send calls done once, which must not block.
 func (u *upload) send(ctx context.Context, records []Record, done func(client.Ack, error)) {
-	// A run with another mapping may have left a reservation, even if this run makes none.
+	// The send of versions 3 to 5 may have reserved the file's pages.
 	batch := client.Batch{Source: cmp.Or(records[0].Source, u.result.Source), FirstSeq: records[0].Place, Events: make([]event.Event, len(records)), Reserved: true,
 		NeverReused: u.neverReused}
 	for i, r := range records {

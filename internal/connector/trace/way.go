@@ -117,14 +117,11 @@ func (w way) claims(ctx context.Context, c stored.Cluster, agreed bool) ([]store
 			return nil, w.refusal(claim)
 		}
 	}
-	// Version 4 refuses a file that is claimed under no scheme that it knows.
 	switch {
 	case !w.byFields() && w.oddity() != "":
 		return append(claims, w.choiceBits(0)...), nil
 	case !w.byFields():
 		return claims[1:], nil
-	case w.respells || w.survey.twoContents && !w.kept:
-		claims[0].Schemes = claims[0].Schemes[1:]
 	}
 	made, err := stored.WhichMade(ctx, c, claims[0], mendedClaim(w.file))
 	if begun, mended := made[0], made[1]; mended || !begun && !w.kept { // it must last for as long as the file's claim
