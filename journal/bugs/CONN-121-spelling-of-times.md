@@ -12,6 +12,4 @@
 
 **Test.** `TestAValueHasOneSpellingInAnIdentity`, `TestWhatVersion4BeganIsFinishedUnderItsReading`.
 
-**What is left has a marked test.** `TestVersion4WorksBesideThisOne` has version 4 send another file of five records that this version has stored, and counts 10.
-The nodes [refuse its Kafka source](CONN-204-version-4s-identities.md) once a record has been respelt, if both tokens admit the claims. They can't single out its `send`. That asks only about its own file's source, and its batches are those that any client may send.
-To know that a name is another's old spelling, a node would have to parse every source, and look up a second one, in another log, on the path of events.
+**What was left.** Version 4 sent another file of five records that a later version had stored, and 10 counted. Nodes now [refuse that version's writes](../old-programs.md): `TestProgramsBeforeVersion5CountNothingAgain`.

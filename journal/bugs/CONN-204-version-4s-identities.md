@@ -20,3 +20,5 @@ This version's sources reserve a page for each bit that their scheme lacks, and 
 **Test.** `TestWhatVersion4BeganIsFinishedUnderItsReading`.
 
 `TestVersion4BeginsNoTopicWhoseRecordsItMightCountAgain` has the reverse, and failed without the fix.
+
+**Since then** the exclusions have been deleted: nodes [refuse all of that version's writes](../old-programs.md).

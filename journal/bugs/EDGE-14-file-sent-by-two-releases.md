@@ -35,3 +35,5 @@ That run at east could not tell either whether the old program was sending the f
 
 **Shown by** `TestAFileThatAnEarlierReleaseSentCountsOnce`, `TestAFileCountsOnceIfAnEarlierReleaseSendsItLater`, `TestAGrowingFileCountsOnceWhoeverBeganItAndHoweverItsMappingIsMended` and `reserve_test.go` in internal/log/shard.
 `TestAnEarlierReleaseIsUpgradedARegionAtATime` shows the refusal. The test of what is left, which counted 11 rides of 10, went with the support for the old program.
+
+**Since then** `send` reserves no pages, and the test of the old program coming second is gone: nodes [refuse that program](../old-programs.md), and `send` waits for both regions' upgrade.

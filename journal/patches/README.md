@@ -22,5 +22,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [REC-18-join-two-fields](REC-18-join-two-fields.patch) | 58e93a05 | Refuses long rows of a CSV that all fit with two fields joined. It refuses sound files too | [REC-18](../bugs/REC-18-two-guesses.md) |
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |
 | [OP-2552](OP-2552-wait-for-a-planner.patch) | 53437b46 | A stopping node waits up to 1 s for a planner. Not tried on the script that shows the bug | |
-| [CONN-2601](CONN-2601-follow-what-is-respelt.patch) | eb7094b8 | Mends the scripts of CONN-2601 and CONN-2602. It should decode Protobuf as version 4 does, or a sent record may look unsent | |
 | [CONN-2751](CONN-2751-refuse-an-input-as-output.patch), [CONN-2752](CONN-2752-a-huge-number.patch) | eb7094b8 | Refuse an output that is an input, and a huge number on Python's streams. Neither has had the whole of CI | |

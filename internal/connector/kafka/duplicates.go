@@ -11,7 +11,7 @@ import (
 )
 
 const shortNameShared = "the cluster has another event under this offset and the source of an earlier release, so this record may not have counted. " +
-	"If two Kafka clusters share that source, stop the earlier release's connectors and move this partition's leader, which ends its use"
+	"If two Kafka clusters share that source, move this partition's leader, which ends its use"
 
 // checkDuplicates is for a run under a short name, of which the cluster has dropped some events as duplicates.
 // The cluster tells two events of one identity apart only by their batches' bounds and times, and a short name may be shared.

@@ -100,6 +100,15 @@ func (s *session) useReading(reading int) {
 	}
 }
 
+// adviseOnReading asks for the step that ends version 4's names, which a source can't take by itself:
+// one of version 5 may be reading the topic too, and would go on under the old names.
+func (s *session) adviseOnReading() {
+	if s.reading != mendedReading && s.decoder.Identity != nil {
+		s.Logger.Warn("the topic's records keep the names that version 4 gave them, which a later release may not support; "+
+			"to end that, give the mapping a new identity.name, as 'Changing identities' in docs/guides/kafka.md describes", "topic", s.Topic)
+	}
+}
+
 // sentAheadBy is more than the time of a stored event is ahead of a connector's clock.
 const sentAheadBy = 10 * time.Minute
 

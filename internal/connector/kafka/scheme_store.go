@@ -88,6 +88,7 @@ func (s *session) claimScheme(ctx context.Context) error {
 		}
 	}
 	s.useReading(update.byPartition[0].ByPrefix[s.Prefix].Reading)
+	s.adviseOnReading()
 	s.standing = running
 	s.leaveTrace(ctx)
 	return stored.Store(ctx, s.Cluster, s.runningClaims()...)
