@@ -120,7 +120,8 @@ class ClusterTest(unittest.TestCase):
         cap = east.set_cap(np.float32(1.5), areas=np.array([index]), until_ms=now + 600_000)
         east.lift_cap(cap["id"])
         self.assertEqual((cap["max"], cap["areas"]), (1.5, [cell]))
-        for bad in ({"time_ms": np.datetime64(int(now), "ns")}, {"actor": np.float32(1.5)}, {"actor": np.float64("nan")}):
+        actors = (np.float32(1.5), np.float64("nan"), float(2**60), np.float64(2**53), np.float32(2**24 + 1))
+        for bad in ({"time_ms": np.datetime64(int(now), "ns")}, {"lat": 10**400}, *({"actor": actor} for actor in actors)):
             with self.subTest(bad), self.assertRaisesRegex(Error, "invalid"):
                 east.send("arrays/bad", 0, [{**request(cell, 1), **bad}])
 

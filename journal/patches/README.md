@@ -19,7 +19,5 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [short-refusal-queue](short-refusal-queue.patch) | 5cb5db7c | Refusals wait less for their budget while connections grow. All three runs were worse | [connection-triage](../connection-triage.md#not-taken) |
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | d7c1b16d | Reads of windows ask another node's clock. It fails one of the gateway's tests, and costs a small cluster 20 to 47% more CPU | [REC-51](../bugs/REC-51-a-paused-node-calls-old-windows-whole.md) |
-| [REC-18-join-two-fields](REC-18-join-two-fields.patch) | 58e93a05 | Refuses long rows of a CSV that all fit with two fields joined. It refuses sound files too | [REC-18](../bugs/REC-18-two-guesses.md) |
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |
 | [OP-2552](OP-2552-wait-for-a-planner.patch) | 53437b46 | A stopping node waits up to 1 s for a planner. Not tried on the script that shows the bug | |
-| [CONN-2751](CONN-2751-refuse-an-input-as-output.patch), [CONN-2752](CONN-2752-a-huge-number.patch) | eb7094b8 | Refuse an output that is an input, and a huge number on Python's streams. Neither has had the whole of CI | |

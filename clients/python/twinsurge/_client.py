@@ -131,7 +131,7 @@ class Client:
     def _send_spans(self, source, first_seq, events, spans, never_reused):
         """Stores events[start:stop] for each span, in one request."""
         shared = {"source": source, "digest_each": False} if never_reused else {"source": source}
-        request = {"batches": [{**shared, "first_seq": _whole(first_seq) + start, "events": list(map(_in_hex, events[start:stop]))} for start, stop in spans]}
+        request = {"batches": [{**shared, "first_seq": _whole(first_seq) + start, "events": list(map(_for_the_api, events[start:stop]))} for start, stop in spans]}
         try:
             answer = self._ask("/v1/events", request, streamed=("SendStream", "send", request))
         except Error as error:
@@ -606,9 +606,20 @@ def _zones(refusal: dict) -> set[int]:
     return {(cell >> 45 & 127) << 9 | digits for digits in range(512) if bits >> digits & 1}
 
 
-def _in_hex(event: Any) -> Any:
-    if isinstance(event, dict) and not isinstance(event.get("cell", ""), str):
-        return {**event, "cell": _hex(event["cell"])}
+def _is_rounded(actor: Any) -> bool:
+    """Reports whether an actor is a float that is too large for its type to tell one ID from the next."""
+    if type(actor) is int or not isinstance(actor, numbers.Real) or isinstance(actor, numbers.Integral):
+        return False
+    return float(actor) >= (2**24 if getattr(actor, "itemsize", 8) < 8 else 2**53)
+
+
+def _for_the_api(event: Any) -> Any:
+    if not isinstance(event, dict):
+        return event
+    if not isinstance(event.get("cell", ""), str):
+        event = {**event, "cell": _hex(event["cell"])}
+    if _is_rounded(event.get("actor")):  # written so, the node refuses it by its place, like any other bad event
+        event = {**event, "actor": f"{event['actor']:.5e}"}
     return event
 
 

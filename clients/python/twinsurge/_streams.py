@@ -37,7 +37,7 @@ class StreamingNode(Node):
             stream = self._linked(timeout).streams[name]
             try:
                 message = stream.request_type(**{field: request})
-            except (TypeError, ValueError):
+            except (TypeError, ValueError, OverflowError):
                 return super().call(call, timeout)  # JSON takes more forms, and the node says best what is wrong
             call.attempts += 1
             return stream.ask(message, timeout, self._vouch)

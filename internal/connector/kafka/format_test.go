@@ -18,6 +18,7 @@ func TestARecordThatDoesNotFitIsNamedByField(t *testing.T) {
 		{JSON, `{"time_ms": 1, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST", "rider_id": 7}`, "rider_id"},
 		{JSON, `{"time_ms": 1, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST"}`, "actor"},
 		{JSON, `{"time_ms": 1, "cell": "882a100d2dfffff", "kind": "RIDE_REQUEST", "actor": 1}`, "cell"},
+		{JSON, `{"time_ms": 1, "cell": "892a100d2c3ffff", "kind": "RIDE_REQUEST", "actor": 1.152921504606847e+18}`, "lost digits"},
 		{Protobuf, packed + "\x20\x00", ""},
 		{Protobuf, packed, "actor"},
 		{Protobuf, packed + "\x20\x00\x78\x01", "field 15"},

@@ -125,6 +125,8 @@ func (s *Shape) actor(record Record, kind event.Kind) (uint64, error) {
 		return digest([]byte(value.text)), nil
 	case value.kind == compoundKind:
 		return 0, blame(place, value.text, errCompound)
+	case value.lostDigits():
+		return 0, blame(place, value.String(), errRounded)
 	case value.marked && s.Actor.Format == "string":
 		return digest([]byte(value.text)), blame(place, value.text, errNullMark)
 	default:

@@ -48,7 +48,7 @@ func TestAConditionHoldsHoweverABooleanOrANumberIsSpelt(t *testing.T) {
 func TestAnExportedCopyKeepsItsIdentity(t *testing.T) {
 	const uuid = "8f14e45f-ceea-467f-a0e6-0b1f3c1d2a77"
 	for x, want := range map[string]string{`"1042.0"`: "1042", "-7.0": "-7", `"` + strings.ToUpper(uuid) + `"`: uuid, `"007"`: "007", `"1.10"`: "1.10", `"AB"`: "AB"} {
-		m, record := readExported(t, "kind: {always: RIDE_REQUEST}\nidentity: {name: r, id: x}", x)
+		m, record := readExported(t, "kind: {always: RIDE_REQUEST}\nidentity: {name: r, id: x, as_written: true}", x)
 		if source, _, err := m.Identity.Of(record, nil); string(source) != "r/"+want {
 			t.Errorf("%s has the source %s, and not r/%s: %v", x, source, want, err)
 		}

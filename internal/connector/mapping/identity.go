@@ -26,6 +26,8 @@ type Identity struct {
 	// Unchecked saves the cluster 4 bytes of disk for each event under Seq. It is off because a reused seq can then pass
 	// for a duplicate. Turn it on if disk is short, and no two producers can share a name. See journal/identity.md.
 	Unchecked bool
+	// AsWritten takes a number such as 7.50 for a name of its own. Without it, such a record doesn't fit.
+	AsWritten bool `yaml:"as_written"`
 
 	keeps func(source []byte, seq uint64) bool // see Mapping.Keeping
 }
@@ -120,12 +122,17 @@ func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, strin
 			return source, 0, blame(&parts[i], value.text, errCompound)
 		} else if value.marked {
 			return source, 0, blame(&parts[i], value.text, errNullMark.error)
+		} else if value.lostDigits() {
+			return source, 0, blame(&parts[i], value.String(), errRounded)
 		}
 		text, err := parse(&parts[i], value, func(text string) (string, error) { return text, checkID(text) })
 		if err != nil {
 			return source, 0, errors.New(err.Error()) // no Doubt: an earlier release had no such identities
 		}
-		source = append(append(source, '/'), url.PathEscape(spell(value, text))...)
+		if text = spell(value, text); !id.AsWritten && hasPlainerSpelling(text) {
+			return source, 0, blame(&parts[i], text, errOtherSpelling)
+		}
+		source = append(append(source, '/'), url.PathEscape(text)...)
 	}
 	if len(source) > event.MaxSourceBytes-len("#")-MaxShapeNameBytes {
 		sum := sha256.Sum256(source)
@@ -133,10 +140,26 @@ func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, strin
 	}
 	if value := id.Seq.in(record); value.kind == wholeKind {
 		seq = value.number
+	} else if value.lostDigits() {
+		err = blame(&id.Seq, value.String(), errRounded)
 	} else if id.Seq.given() {
 		seq, err = parse(&id.Seq, value, func(text string) (uint64, error) { return wholeNumber(text, math.MaxUint64, errNotWhole) })
 	}
 	return source, seq, err
+}
+
+var errOtherSpelling = errors.New("is a number that a copy of the record could spell otherwise, and then count again: " +
+	"write it with no exponent and no zeros at the end of its fraction, or if every copy spells it so, give the identity as_written: true")
+
+// hasPlainerSpelling reports whether text is a number such as 7.50, 7.000, .5 or 5e-01. To respell
+// it would rename the events that are stored under it, and they would count again.
+func hasPlainerSpelling(text string) bool {
+	unsigned := strings.TrimPrefix(text, "-")
+	if !strings.ContainsAny(unsigned, ".+-") {
+		return false // 12e345 may be hex
+	}
+	_, isNumber := parseDecimal(unsigned)
+	return isNumber && (strings.ContainsAny(unsigned, "eE") || unsigned[0] == '.' || strings.TrimRight(unsigned, "0.") != unsigned)
 }
 
 const uuidBytes = 36

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+
+	"github.com/twinsurge/twinsurge/internal/platform/numeral"
 )
 
 // decimal is a number that is not negative, as it was written. In floating point,
@@ -68,17 +70,6 @@ func (d decimal) shifted(places int) (n uint64, fits bool) {
 	return n, err == nil
 }
 
-// abridged reports whether the number has the form in which Excel and printf's %g keep only six digits of a longer one.
-func (d decimal) abridged() bool {
-	return len(d.digits) <= 6 && d.point > 6 && strings.Contains(d.text, "+")
-}
-
-// rounded reports whether the number has been through a float that couldn't hold its last digits.
-func (d decimal) rounded() bool {
-	n, fits := d.shifted(0)
-	return d.abridged() || d.text != d.digits && (n >= 1<<53 || !fits)
-}
-
 var (
 	errRounded = errors.New("has lost digits to floating point or a spreadsheet's scientific notation: export it as an integer or as text")
 	errComma   = errors.New("has a comma: write numbers with a decimal point, not a decimal comma, and with no thousands separator")
@@ -100,7 +91,7 @@ func wholeNumber(text string, limit uint64, refusal error) (uint64, error) {
 	case !fits || n > limit || strings.Trim(fraction, "0") != "":
 		return 0, refusal
 	case d.text == d.digits:
-	case d.rounded():
+	case numeral.Rounded(text):
 		return 0, errRounded
 	case strings.HasSuffix(text, ".000") && n > 0 && n < 1000:
 		return 0, errors.New("is ambiguous, as the point may be a thousands separator: write it without one")

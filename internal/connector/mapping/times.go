@@ -9,6 +9,7 @@ import (
 	_ "time/tzdata" // the container image has no zone files
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/numeral"
 )
 
 // The errors of a time's reader follow the value that they are about.
@@ -50,7 +51,7 @@ func unixTime(places int, unit string) func(string) (event.Millis, error) {
 			return 0, refusal
 		case !Credible(t):
 			return t, Doubt{fmt.Errorf("is in the year %d if its unit is %s: give a mapping whose time.format has the right unit", time.UnixMilli(int64(t)).UTC().Year(), unit)}
-		case d.abridged():
+		case numeral.Abridged(d.text):
 			return t, Doubt{errRounded}
 		default:
 			return t, nil

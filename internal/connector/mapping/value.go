@@ -65,6 +65,9 @@ func (v *Value) mayBeFloat32() bool {
 	return v.kind == floatKind && float64(float32(x)) == x && x != math.Trunc(x)
 }
 
+// lostDigits reports whether the value is a float of 32 bits that is too large to hold every whole number.
+func (v *Value) lostDigits() bool { return v.single && math.Abs(v.float()) >= 1<<24 }
+
 // Uint returns a whole number.
 func Uint(n uint64) Value { return Value{kind: wholeKind, number: n} }
 

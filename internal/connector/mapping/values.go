@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/platform/numeral"
 	"github.com/twinsurge/twinsurge/internal/platform/textfile"
 )
 
@@ -60,12 +61,18 @@ func checkID(text string) error {
 	if (text[0] == '{' || text[0] == '[') && json.Valid([]byte(text)) {
 		return errCompound
 	}
-	if strings.HasSuffix(text, ".0") || strings.Contains(text, ".") && strings.ContainsAny(text, "eE") {
-		if d, ok := parseDecimal(text); ok && d.rounded() {
+	if isFloatForm(text) {
+		if _, ok := parseDecimal(strings.TrimPrefix(text, "-")); ok && numeral.Rounded(text) {
 			return Doubt{errRounded}
 		}
 	}
 	return nil
+}
+
+// isFloatForm reports whether text ends as a float's whole number does, in a point and zeros or in
+// an exponent. An ID in hex such as 12e345 does not.
+func isFloatForm(text string) bool {
+	return strings.HasSuffix(strings.TrimRight(text, "0"), ".") || strings.ContainsAny(text, ".+") && strings.ContainsAny(text, "eE")
 }
 
 var fareUnits = map[string]func(string) (uint32, error){

@@ -64,7 +64,6 @@ func TestAFileAsPeopleSaveItReadsLikeACleanOne(t *testing.T) {
 		"big-endian UTF-16":     {utf16(unicode.BigEndian, unicode.UseBOM, trips), 0},
 		"Latin-1 elsewhere":     {"\ufeff" + strings.NewReplacer("é", "\xe9", "note", "r\xe9sum\xe9").Replace(trips), 0},
 		"gzip":                  {gzipped(trips), 0},
-		"commas after a row":    {tripHeadings + "\n\n" + tripRow + ",,\n", 0},
 		"commas after headings": {tripHeadings + ",,\n" + tripRow + "\n", 0},
 		"a heading twice":       {tripHeadings + ",Note\n" + tripRow + ",x\n", 0},
 		"a number as a heading": {tripHeadings + ",0\n" + tripRow + ",x\n", 1},
@@ -75,7 +74,11 @@ func TestAFileAsPeopleSaveItReadsLikeACleanOne(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
-	withColumns := must(mapping.Parse([]byte(tripSettings + "columns: [" + tripHeadings + "]")))
+	const trailing = tripSettings + "trailing_separators: true\n"
+	if got, err := readBy(must(mapping.Parse([]byte(trailing))), tripHeadings+"\n\n"+tripRow+",,\n"); err != nil || got[0].Event != trip || got[0].Place != 0 {
+		t.Errorf("commas after a row: got %+v, %v", got, err)
+	}
+	withColumns := must(mapping.Parse([]byte(trailing + "columns: [" + tripHeadings + "]")))
 	if got, err := readBy(withColumns, strings.ReplaceAll(tripRow+",,", ",", "\t")); err != nil || got[0].Event != trip {
 		t.Errorf("tabs without headings: got %+v, %v", got, err)
 	}
@@ -137,7 +140,7 @@ func TestARowWithAStraySeparatorIsRefusedThoughItEndsInEmptyFields(t *testing.T)
 		"a lost field, and commas": {[]string{tripHeadings, sound + ",,", sound + ",,", lost}, 3},
 	} {
 		misfits := 0
-		for record, err := range Read(strings.NewReader(strings.Join(c.rows, "\n")), must(mapping.Parse([]byte(tripSettings))), event.Grid{Resolution: 9}) {
+		for record, err := range Read(strings.NewReader(strings.Join(c.rows, "\n")), must(mapping.Parse([]byte(tripSettings+"trailing_separators: true"))), event.Grid{Resolution: 9}) {
 			if err != nil && strings.Contains(err.Error(), "wrong number of fields") {
 				misfits++
 			} else if err != nil || record.Event != trip {

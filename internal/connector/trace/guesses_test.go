@@ -61,7 +61,12 @@ func TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt(t *testing.T) {
 		{guests + "nulls: []", marks, "2 events of 1 actors"},
 		{plain + "where: [{from: x, missing: skip}]", heading + "_,1,NULL\n", "nulls"},
 		{plain, "at,cell,street,who,x\n_,Main St,4,17,\n", "trailing_separators"},
-		{plain, "at,cell,street,who,x\n_,Main St,17,none,\n", "1 events"},
+		{plain, "at,cell,street,who,x\n_,Main St,17,none,\n", "trailing_separators"},
+		// The street is "Main St,east", so riders 17 and 18 would both be read as "east".
+		{asked + "actor: {from: who, format: string}, where: [{from: street, not_in: [test]}]",
+			"at,cell,street,who,x\n_,Main St,east,17,\n_,Main St,east,18,\n", "trailing_separators"},
+		{plain + "identity: {name: r, id: x}", heading + "_,1,7\n_,1,7.000\n", "as_written"},
+		{plain + "identity: {name: r, id: x, as_written: true}", heading + "_,1,7\n_,1,7.000\n", "2 events"},
 		{plain, heading + "_,1,250,\n", "trailing_separators"},
 		{plain + "trailing_separators: true", heading + "_,1,250,\n", "1 events"},
 		{plain + `where: [{from: "@group", not_in: [test]}]`, `{_, "who": 1, "@group": "test"}` + "\n" + `{_, "who": 1, "@group": "nyc"}`, "1 events"},
@@ -97,7 +102,7 @@ func TestAnAlternativeInAParquetListIsRefused(t *testing.T) {
 }
 
 func TestRowsThatEndInACommaAfterTheirPlaceAreRead(t *testing.T) {
-	m := must(mapping.Parse([]byte("{time: {from: at, format: unix_s}, lat: lat, lng: lng, kind: {always: RIDE_REQUEST}, actor: {from: rider, format: string}}")))
+	m := must(mapping.Parse([]byte("{time: {from: at, format: unix_s}, lat: lat, lng: lng, kind: {always: RIDE_REQUEST}, actor: {from: rider, format: string}, trailing_separators: true}")))
 	text := "at,rider,lat,lng,speed\n1801420200,r7,40.7581,-73.9855,12.5,\n1801420201,r8,40.7582,-73.9856,13.5,\n"
 	var events int
 	for _, err := range Read(strings.NewReader(text), m, event.Grid{Resolution: 9}) {

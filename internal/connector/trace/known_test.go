@@ -13,12 +13,3 @@ func TestARunThatStoredNothingBarsNoOtherWay(t *testing.T) {
 		bug.Errorf("%v", err)
 	}
 }
-
-// The street is "Main St,east", so riders 17 and 18 are both read as "east".
-func TestAStrayCommaInTextThatIsReadShiftsNoColumn(t *testing.T) {
-	const settings = "time: {from: at, format: unix_s}, kind: {always: RIDE_REQUEST}, actor: {from: who, format: string}, where: [{from: street, not_in: [test]}]"
-	bug := known.Bug(t, "REC-18")
-	if got := outcomeOf(settings, "at,cell,street,who,x\n_,Main St,east,17,\n_,Main St,east,18,\n"); got == "2 events of 1 actors" {
-		bug.Errorf("two riders' rows are read as %s", got)
-	}
-}
