@@ -19,7 +19,6 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/backtest"
-	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/trace"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
@@ -51,8 +50,7 @@ See docs/guides/backtest.md.`,
 		Args:    cobra.MinimumNArgs(1),
 	}}
 	flags, asJSON := b.Flags(), jsonFlag(b.Command)
-	b.files.Mapping = mapping.Native()
-	mappingFlag(b.Command, &b.files.Mapping)
+	mappingPath := fileFormFlags(b.Command, &b.files.Mapping)
 	flags.StringArrayVar(&b.policies, "policy", []string{defaultPolicy}, "a policy's `file`, or default for the one with no rules; repeat for more")
 	flags.StringVar(&b.out, "out", "", "the Parquet `file` for the prices")
 	flags.StringVar(&b.chart, "chart", "", "the SVG `file` for the chart (default: --out, ending in .svg)")
@@ -67,6 +65,11 @@ See docs/guides/backtest.md.`,
 	b.MarkFlagRequired("out")
 	b.RunE = func(cmd *cobra.Command, names []string) error {
 		b.files.Names = names
+		b.chart = cmp.Or(b.chart, strings.TrimSuffix(b.out, filepath.Ext(b.out))+".svg")
+		policyFiles := slices.DeleteFunc(slices.Clone(b.policies), func(p string) bool { return p == defaultPolicy })
+		if err := checkNoInput(cmd, slices.Concat(names, policyFiles, []string{*mappingPath}), b.out, b.windows, b.chart, b.deadLetters); err != nil {
+			return err
+		}
 		result, err := b.run(cmd.Context())
 		if err != nil {
 			return err
@@ -90,7 +93,6 @@ func (b *backtestCommand) addSignal(text string) error {
 }
 
 func (b *backtestCommand) run(ctx context.Context) (result *backtest.Result, err error) {
-	b.chart = cmp.Or(b.chart, strings.TrimSuffix(b.out, filepath.Ext(b.out))+".svg")
 	if b.windowsEvery < time.Second || b.windowsEvery%time.Second != 0 || b.warmUp < 0 {
 		return nil, errors.New("--windows-every must be whole seconds, and --warm-up may not be negative")
 	}

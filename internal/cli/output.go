@@ -90,6 +90,25 @@ func age(nowMs, thenMs int64) string { return either(thenMs == 0, "never", span(
 
 func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }
 
+// checkNoInput refuses an output that is one of the input files, under any name. The input - is standard input.
+func checkNoInput(cmd *cobra.Command, inputs []string, outputs ...string) error {
+	for _, input := range inputs {
+		read, err := os.Stat(input)
+		if stdin, isFile := cmd.InOrStdin().(*os.File); isFile && input == "-" {
+			read, err = stdin.Stat()
+		}
+		if err != nil || !read.Mode().IsRegular() {
+			continue
+		}
+		for _, output := range outputs {
+			if written, err := os.Stat(output); err == nil && os.SameFile(read, written) {
+				return fmt.Errorf("%s is named twice, as an input and as an output: write to another file", output)
+			}
+		}
+	}
+	return nil
+}
+
 // writeWhole names a file only once it is whole. A pipe or a device is written in place.
 func writeWhole(path string, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {

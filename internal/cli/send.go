@@ -28,7 +28,8 @@ written there, each with its reason, and the rest go. After a failure it prints 
 
 It is safe to run twice, or again after a failure: an event's identity is the file's
 content and its place in it, unless the mapping names one, so it counts once. A file that has changed is another
-file, and counts afresh; for one that grows at its end, give the same --source each time.
+file, so it is refused if a sample shows that some of its records have been sent.
+For one that grows at its end, give the same --source each time.
 A last row with no newline is then left for the next run, and records that are too old or
 too new make it fail only once the others are stored.
 
@@ -46,18 +47,22 @@ func newSendCommand() *cobra.Command {
 	}
 	connection, asJSON, flags := connectionFlags(cmd), jsonFlag(cmd), cmd.Flags()
 	region := regionFlag(cmd, "region", "send only to this region")
-	load := trace.Load{Mapping: mapping.Native()}
-	mappingFlag(cmd, &load.Mapping)
+	var load trace.Load
+	mappingPath := fileFormFlags(cmd, &load.Mapping)
 	deadLetters := flags.String("dead-letters", "", "append the records that make no event, or are refused, to this `file` (default: fail)")
 	flags.StringVar(&load.Source, "source", "", "the events' source (default: from the file's content)")
 	flags.Float64Var(&load.Speed, "speed", 1, "with --replay: how many times faster than it happened")
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
+	flags.BoolVar(&load.AllowRepeats, "allow-repeats", false, "send the file though another has had some of its records, which then count again")
 	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "begin any file though the other region is out of reach; every run must have the same file, mapping and program")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !load.Replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {
 			return errors.New("--speed and --start go with --replay, and the speed must be above 0")
+		}
+		if err := checkNoInput(cmd, []string{args[0], *mappingPath}, *deadLetters); err != nil {
+			return err
 		}
 		file, closer, err := openSeekable(args[0], cmd.InOrStdin())
 		if err != nil {
@@ -115,12 +120,15 @@ func newSendCommand() *cobra.Command {
 		progress := progressTo(cmd)
 		load.Progress = func(acked int) { progress(fmt.Sprintf("%d of %d events stored", acked, survey.Events)) }
 		result, err := load.Send(cmd.Context(), c, survey)
-		again := sendAgain(os.Args, flags, load, result)
+		if repeated, ok := errors.AsType[*trace.Repeated](err); ok {
+			return fmt.Errorf("%s: %w; nothing was sent. %s", args[0], err, adviseOnRepeats(os.Args, flags, load, repeated))
+		}
+		again := func(more ...string) string { return sendAgain(os.Args, flags, load, result, more...) }
 		if err != nil {
 			return fmt.Errorf("%s: %w; %s", args[0], err, adviseSender(err, survey, result, again))
 		}
 		if result.DeadLetters > 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%d records made no event, and are in %s. If you mend them, leave every line in its place, and run:\n  %s\n", result.DeadLetters, *deadLetters, again)
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d records made no event or were refused in this run, and are in %s. If you mend them, leave every line in its place, and run:\n  %s\n", result.DeadLetters, *deadLetters, again())
 		}
 		if result.Skipped+result.Copies > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The mapping skipped %d, and %d were copies of others.\n", result.Skipped, result.Copies)
@@ -145,12 +153,24 @@ func describeSpan(s trace.Survey, speed float64) string {
 	return text
 }
 
-// mappingFlag replaces *m if it is given.
-func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) {
+// mappingFlag replaces *m if it is given, and then sets *given to the path.
+func mappingFlag(cmd *cobra.Command, m **mapping.Mapping) (given *string) {
+	given = new(string)
 	cmd.Flags().Func("mapping", "a YAML `file` that says where an event's fields are in your own records", func(path string) (err error) {
+		*given = path
 		*m, err = mapping.Load(path)
 		return err
 	})
+	return given
+}
+
+// fileFormFlags is mappingFlag for a command that reads files, which may be CSV without a mapping.
+func fileFormFlags(cmd *cobra.Command, m **mapping.Mapping) (mappingPath *string) {
+	*m = mapping.Native()
+	cmd.Flags().BoolVar(&(*m).TrailingSeparators, "trailing-separators", false, "without --mapping: the rows of CSV end in more separators than the header row has")
+	mappingPath = mappingFlag(cmd, m)
+	cmd.MarkFlagsMutuallyExclusive("mapping", "trailing-separators")
+	return mappingPath
 }
 
 // openSeekable opens a file, as long as it is now, to be read several times. It copies a pipe aside.

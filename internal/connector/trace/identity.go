@@ -97,13 +97,13 @@ func (r *Record) follows(last *Record) bool {
 var errCopy = errors.New("the record is a copy of an earlier one")
 
 // read is readEach, but for a replay it yields errCopy for the later copies of a record, as the cluster won't see their identity.
-func (l Load) read(text io.Reader, m *mapping.Mapping) iter.Seq2[Record, error] {
-	if m.Identity == nil || !l.Replay {
-		return readEach(text, m, l.Grid)
+func (l Load) read(text io.Reader) iter.Seq2[Record, error] {
+	if l.Mapping.Identity == nil || !l.Replay {
+		return readEach(text, l.Mapping, l.Grid)
 	}
 	return func(yield func(Record, error) bool) {
 		seen := map[Key]event.Event{}
-		for record, err := range readEach(text, l.Mapping, l.Grid) { // with the cells, which tell two events apart too
+		for record, err := range readEach(text, l.Mapping, l.Grid) {
 			if err == nil {
 				first, copied := seen[record.Key()]
 				if copied && first == record.Event {

@@ -51,6 +51,7 @@ type Survey struct {
 	firstUnplaced bool           // its first record takes no Place
 	makers        map[maker]bool // if the records carry their identities
 	begun         bool           // the cluster has batches of the file
+	picks         *picks
 	rivals        map[rival]bool
 	firsts        []Record  // of each shape, if the records carry their identities
 	schedule      *schedule // for the replay of a file that is unsorted
@@ -59,6 +60,7 @@ type Survey struct {
 func (s *Survey) add(record Record) {
 	if !record.Doubted {
 		s.Events++
+		s.picks.add(record)
 		s.Places = record.Place + 1
 		if record.Source != "" {
 			s.makers[maker{record.Kind, record.shapeName()}] = true
@@ -91,19 +93,15 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err := l.Mapping.CheckGrid(l.Grid); err != nil {
 		return s, err
 	}
-	s.file, s.makers = pin(file), map[maker]bool{}
+	s.file, s.makers, s.picks = pin(file), map[maker]bool{}, new(picks)
 	digest := sha256.New()
 	text, err := l.text(s.file, digest)
 	if err != nil {
 		return s, err
 	}
-	m := l.Mapping.Checking()
-	if l.byFields() {
-		m = l.Mapping // cells tell two events apart too
-	}
 	var fingerprints []fingerprint
 	var named int // the line of the last dead letter
-	for record, err := range l.read(text, m) {
+	for record, err := range l.read(text) {
 		if err == mapping.ErrSkipped {
 			s.Skipped++
 			continue
@@ -169,6 +167,7 @@ type Load struct {
 	Speed        float64   // and the others follow this many times faster than they did
 	StartGiven   bool      // by the user, so another run may have had the same Start
 	WithoutTwin  bool      // the user says that the other region gets the file in no other way
+	AllowRepeats bool      // the user says that records which another file had are separate events
 	Progress     func(stored int)
 	Dial         func(context.Context, event.Region) (*client.Client, error) // for a client that keeps to one region; it may be nil
 
@@ -217,8 +216,15 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err == nil && !l.Replay && l.Source == "" && l.DeadLetters == nil && !survey.begun {
 		err = checkTimes(ctx, c, u.result.Source, survey)
 	}
+	repeats := repeats{l, u.result.Source, survey.picks}
+	if err == nil {
+		err = repeats.refuse(ctx, c, survey.begun)
+	}
 	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
+	}
+	if err == nil && c.ClusterName() != "" {
+		err = repeats.unlessBarred(repeats.claim(ctx, c))
 	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"
@@ -285,7 +291,7 @@ func (l Load) inFile(survey Survey) iter.Seq2[entry, error] {
 			return
 		}
 		var ordinal uint64
-		for record, err := range l.read(text, l.Mapping) {
+		for record, err := range l.read(text) {
 			if err == mapping.ErrSkipped || err == errCopy {
 				continue
 			}

@@ -7,12 +7,9 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 func TestNoCommandWritesToItsInput(t *testing.T) {
-	bug := known.Bug(t, "CONN-2751")
 	const content = "{time: {from: at, format: rfc3339}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: id}}\n"
 	for _, line := range []string{
 		"send IN --dead-letters IN",
@@ -48,11 +45,11 @@ func TestNoCommandWritesToItsInput(t *testing.T) {
 		cmd.SetOut(io.Discard)
 		cmd.SetErr(io.Discard)
 		if err := cmd.Execute(); err == nil || !strings.Contains(err.Error(), "as an input and as an output") {
-			bug.Errorf("%s: got %v", line, err)
+			t.Errorf("%s: got %v", line, err)
 		}
 		stdin.Close()
 		if after, err := os.ReadFile(in); string(after) != content {
-			bug.Errorf("%s: the input has become %q, %v", line, after, err)
+			t.Errorf("%s: the input has become %q, %v", line, after, err)
 		}
 	}
 }

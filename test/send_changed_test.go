@@ -1,0 +1,46 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAFileThatHasChangedCountsNothingTwice(t *testing.T) {
+	long(t)
+	c := newCluster(t)
+	now := time.Now().UnixMilli()
+	rides := func(actors ...int) string {
+		text := "time_ms,cell,kind,actor\n"
+		for _, actor := range actors {
+			text += fmt.Sprintf("%d,%s,RIDE_REQUEST,%d\n", now, cells[0], actor)
+		}
+		return text
+	}
+	counts := func(want int) {
+		t.Helper()
+		got := c.totalsSoFar(cells[0]).RideRequest
+		must(t, unless(int(got) == want, "%d rides count, and %d should", got, want))
+	}
+	file := fileWith(t, "rides.csv", rides(1, 2, 3))
+	c.run("send", file, "--region", east)
+
+	must(t, os.WriteFile(file, []byte(rides(1, 2, 3, 4)), 0o600))
+	grown := execute("", "send", "--dir", c.dir, "--region", west, "--", file)
+	counts(3)
+	followAdvice(t, grown.stderr)
+	counts(4)
+
+	fails(t, "line 2 has already been sent", "send", fileWith(t, "sorted.csv", rides(4, 3, 2, 1)), "--dir", c.dir)
+	padded := fileWith(t, "padded.csv", strings.Replace(rides(5), ",5\n", ",5,\n", 1))
+	fails(t, "--trailing-separators", "send", padded, "--dir", c.dir)
+	c.run("send", padded, "--trailing-separators")
+	counts(5)
+
+	alike := fileWith(t, "alike.csv", rides(5, 6))
+	c.run("send", alike, "--allow-repeats")
+	c.run("send", alike)
+	counts(7)
+}
