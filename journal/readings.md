@@ -21,4 +21,4 @@ A record that version 4 has stored would then count again, or clash between the 
 **Cost.** A file under an identity is read once more, with one question for each page whose name differs.
 
 **What is left.** Copies count twice if the two spellings differ, and a program of version 4 sends them after version 5 has. Once that connector is upgraded, the other stops.
-`7` and `7.000` are still two names, and so are a typed time and its number.
+A typed time and its number are still two names.

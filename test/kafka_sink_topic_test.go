@@ -42,6 +42,7 @@ func TestTheSinkGoesByItsTopic(t *testing.T) {
 	_, versions := surge("misled")
 	must(t, unless(slices.Equal(versions[:min(len(versions), len(whole))], whole[:min(len(versions), len(whole))]), "beside a late cursor the topic has the versions %v of %v", versions, whole))
 	fails(t, "needs an empty topic", args("foreign")...)
+	fails(t, "has prices of the zone", append(args("misled"), "--zone", "37.77,-122.4")...)
 
 	_, before := surge("expired")
 	expire := func() {

@@ -60,7 +60,11 @@ func TestFilesWhoseRecordsCarryTheirIdentityOrSeveralEvents(t *testing.T) {
 	for i, test := range []struct {
 		flags []string
 		want  uint64
-	}{{[]string{"--mapping", byPlace}, 6 + 4}, {[]string{"--mapping", byFields}, 4 + 2}, {[]string{"--mapping", byFields, "--replay", "--start", time.Now().Format(time.RFC3339)}, 4 + 4}} {
+	}{
+		{[]string{"--mapping", byPlace, "--allow-repeats"}, 6 + 4},
+		{[]string{"--mapping", byFields}, 4 + 2},
+		{[]string{"--mapping", byFields, "--allow-repeats", "--replay", "--start", time.Now().Format(time.RFC3339)}, 4 + 4},
+	} {
 		r := &rides{t: t, cluster: c, cell: cells[i]}
 		rows := strings.NewReplacer("_", fmt.Sprintf("\n%d,%s,", time.Now().UnixMilli(), r.cell)).Replace
 		for _, text := range []string{"at,cell,n_3_1_2_3", "at,cell,n_4_3", "at,cell,n_4_3"} {

@@ -6,6 +6,6 @@
 
 **Cause.** That fix compared events, whose cells the checking pass leaves out. So rows that had passed the check were misfits to the sending pass.
 
-**Cost.** The rest of REC-18 is open again.
+**Cost.** The rest of REC-18 was open again, until every such file had to have `trailing_separators`. The test gives that setting.
 
 **Test.** `TestRowsThatEndInACommaAfterTheirPlaceAreRead`, which was seen to fail with that fix in place.

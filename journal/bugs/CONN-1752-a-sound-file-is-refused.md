@@ -6,6 +6,6 @@
 
 **Cause.** `r7,40.758` could be one text, and the later numbers then still made a place.
 
-**Cost.** The rest of REC-18 is open again.
+**Cost.** The rest of REC-18 was open again, until every such file had to have `trailing_separators`. The test gives that setting.
 
 **Test.** `TestRowsThatEndInACommaAfterTheirPlaceAreRead`, which was seen to fail with that fix in place.

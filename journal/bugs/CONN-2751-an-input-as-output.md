@@ -1,9 +1,9 @@
 # CONN-2751: `send` and `backtest` take an input as an output
 
-**Open.** Found by a check of the clients and connectors.
+**Fixed.** Found by a check of the clients and connectors.
 
-**Cause.** Neither compares the files that it writes, such as `--dead-letters`, with those that it reads.
+**Cause.** Neither compared the files that it writes, such as `--dead-letters`, with those that it reads. A file that had gained its own dead letters then counted again.
 
-**Tried.** [A patch](../patches/README.md) refuses that. It has not had the whole of CI. Nor has the one beside it for CONN-2752, in which Python's streams raise `OverflowError` for a number beyond a float. That has no marked test.
+**Fix.** Both refuse an output that is an input, under any name. For CONN-2752, Python's streams pass a number beyond a float on to the node, which refuses it, in place of raising `OverflowError`.
 
-**Test.** The one in internal/cli/known_inputs_test.go.
+**Test.** `TestNoCommandWritesToItsInput`, and the bad events in clients/python/test_cluster.py.

@@ -11,3 +11,6 @@
 **Cost.** Two fields in the bookmark.
 
 **Test.** `TestARestartBlamesRetentionOnlyIfThatHasRemovedMore`.
+
+**Without a bookmark** it was still there, as a review had guessed. The bound was then the time of each partition's first record, which is far too late if that record belongs to the backlog.
+Each record now has the header `previous_ms`, the time of the write before it in its partition, and the bound comes from that. It costs 26 bytes a record. Test: `TestASinkWithNoBookmarkKeepsItsBacklogUnderRetention`.

@@ -21,4 +21,13 @@ That means the same in both regions, and nothing new is stored. A reader that ha
 
 `TestAReaderGetsThePricesThatReturnBehindManyHolders` was marked until places were shared.
 
-**What is left has a marked test.** `TestASinkWritesALostPriceThatReturnsAfterALaterOne` in internal/connector/kafka.
+**The sink's part is a limit.** The argument was checked again, against each way round it:
+
+| way | why not |
+|---|---|
+| Write the lost price late, under its key | Compaction, and any consumer that keeps a table, would take it for the present price |
+| Write it, and then the later price again | Such a consumer charges the old price between the two, and for good if the sink dies there |
+| Write it under another key | The topic would have keys that are no cells, which breaks its consumers |
+| Hold the later price until the gap closes | The lost disks may never return |
+
+The topic's last price is right, the sink reports the gap, and `export` has the rest. `TestASinkWritesNoLostPriceAfterALaterOne` holds the sink to that.

@@ -6,12 +6,10 @@
 
 **Cause.** Rows that agreed on their length were trusted, and so was a Kafka timestamp.
 
-**Fix.** Each now needs a setting: trailing_separators, time.prompt. So does a text that isn't read, if the row would fit as well with the next field joined to it. One that is read stays a limit: refusing it would refuse every file whose rows end in a comma.
+**Fix.** Each now needs a setting: trailing_separators, time.prompt. Any row that is longer than the header row needs the first. Guessing which fields could have been split came before that, and missed a text that the mapping reads: two riders were read as one.
 
-**Cost.** What version 4 began [keeps its reading](../readings.md).
+**Cost.** A sound file whose rows end in a comma is refused until it has the setting, or `--trailing-separators`. What version 4 began [keeps its reading](../readings.md).
 
 **Test.** `TestWhatIsAmbiguousIsRefusedWithTheSettingThatSettlesIt`. The case "the hour that repeats" in test/kafka_edges_test.go.
 
-**What is left has a marked test.** `TestAStrayCommaInTextThatIsReadShiftsNoColumn` reads two riders as one.
-
-**What failed.** [A patch](../patches/REC-18-join-two-fields.patch) read each long row again with neighbouring fields joined, and refused the file if all fitted in that way too. It mended the marked test, but refused ordinary files ([CONN-1752](CONN-1752-a-sound-file-is-refused.md)) and dropped others in silence ([CONN-1751](CONN-1751-a-sound-file-is-dropped.md)), so it was undone.
+**What failed.** A trial read each long row again with neighbouring fields joined, and refused the file if all fitted in that way too. It mended the marked test, but refused ordinary files ([CONN-1752](CONN-1752-a-sound-file-is-refused.md)) and dropped others in silence ([CONN-1751](CONN-1751-a-sound-file-is-dropped.md)), so it was undone.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -19,7 +21,7 @@ var errCutShort = fmt.Errorf("the topic has lost records that it had taken: %w",
 
 // extent is where a sink's topic begins and ends.
 type extent struct {
-	firstMs         map[int32]int64 // the timestamp of each partition's first record
+	firstMs         map[int32]int64 // nothing before each partition's first record was written later than this
 	newestMs        int64
 	expiredBeforeMs byOwner  // retention has removed no later publication
 	removed         int64    // records
@@ -28,6 +30,7 @@ type extent struct {
 
 	mu        sync.Mutex
 	ends      map[int32]int64 // each partition has been this long
+	lastMs    map[int32]int64 // when each partition was last written to
 	beforeMs  byOwner         // see bookmark
 	throughMs []int64         // by range: see bookmark
 	// While some ranges catch up, beforeMs is far ahead of the others. settled is a front that all have reached, and next will be.
@@ -35,15 +38,38 @@ type extent struct {
 }
 
 func newExtent(ranges int) *extent {
-	return &extent{firstMs: map[int32]int64{}, ends: map[int32]int64{}, throughMs: make([]int64, ranges)}
+	return &extent{firstMs: map[int32]int64{}, ends: map[int32]int64{}, lastMs: map[int32]int64{}, throughMs: make([]int64, ranges)}
 }
 
 // read is for the records that the topic has at the start.
 func (e *extent) read(record *kgo.Record) {
 	ms := record.Timestamp.UnixMilli()
-	e.firstMs[record.Partition] = cmp.Or(e.firstMs[record.Partition], ms)
+	previousMs, _ := strconv.ParseInt(headerOf(record, previousHeader), 10, 64) // an earlier release gave none
+	e.firstMs[record.Partition] = cmp.Or(e.firstMs[record.Partition], previousMs, ms)
+	e.lastMs[record.Partition] = max(e.lastMs[record.Partition], ms)
 	e.newestMs = max(e.newestMs, ms)
 	e.ends[record.Partition] = record.Offset + 1
+}
+
+// previousHeader has the time of the write before a record, in its partition. Once retention has
+// removed that, the header still tells a sink's backlog from what the topic has had.
+const previousHeader = "previous_ms"
+
+// linkHeader has its final size, since link fills it in after Kafka's client has counted the record's bytes.
+func linkHeader() kgo.RecordHeader { return kgo.RecordHeader{Key: previousHeader, Value: paddedMs(0)} }
+
+func paddedMs(ms int64) []byte { return fmt.Appendf(nil, "%013d", ms) }
+
+// link fills in a record's linkHeader as it is given its partition.
+func (e *extent) link(record *kgo.Record, partition int32) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, h := range record.Headers {
+		if h.Key == previousHeader {
+			copy(h.Value, paddedMs(max(e.lastMs[partition], 1))) // zero would be no header
+		}
+	}
+	e.lastMs[partition] = max(e.lastMs[partition], time.Now().UnixMilli())
 }
 
 // findExpiry comes after the topic is read.
@@ -61,6 +87,7 @@ func (e *extent) findExpiry(ctx context.Context, kafka *kgo.Client, topic string
 		if writtenMs == 0 {
 			writtenMs = cmp.Or(lastWriteMs(ctx, kafka, topic, partition), e.newestMs, e.found.ThroughMs)
 		}
+		e.lastMs[partition] = max(e.lastMs[partition], writtenMs)
 		beforeMs = max(beforeMs, writtenMs+timing.Skew.Milliseconds())
 		covered = covered && start.Offset <= e.found.ends[partition]
 		settled = settled && start.Offset <= e.found.settled.ends[partition]
@@ -135,15 +162,16 @@ func (e *extent) wrote(record *kgo.Record) error {
 	return nil
 }
 
-// wasCut finds a loss that no write has followed.
-func (e *extent) wasCut(ctx context.Context, kafka *kgo.Client, topic string) bool {
+// checkEnds returns errCutShort if a partition is shorter than it has been, and otherwise fails if any leader doesn't say.
+func (e *extent) checkEnds(ctx context.Context, kafka *kgo.Client, topic string) error {
 	e.mu.Lock()
 	known := maps.Clone(e.ends)
 	e.mu.Unlock()
-	for partition, end := range listOffsets(ctx, kadm.NewClient(kafka).ListEndOffsets, topic) {
-		if end < known[partition] {
-			return true
+	listed, err := kadm.NewClient(kafka).ListEndOffsets(ctx, topic)
+	for partition, end := range listed[topic] {
+		if end.Err == nil && end.Offset < known[partition] {
+			return errCutShort
 		}
 	}
-	return false
+	return cmp.Or(err, listed.Error())
 }

@@ -10,9 +10,9 @@ import (
 )
 
 func TestAKeyStaysInItsPartition(t *testing.T) {
-	running := homes{}.partitioner().ForTopic("prices")
+	running := homes{}.partitioner(func(*kgo.Record, int32) {}).ForTopic("prices")
 	s, p := &Sink{meters: newSinkMeters(nil), homes: homes{}, extent: newExtent(1)}, &position{written: map[string]stamp{}}
-	restarted := s.homes.partitioner().ForTopic("prices")
+	restarted := s.homes.partitioner(func(*kgo.Record, int32) {}).ForTopic("prices")
 	used := map[int]bool{}
 	for i := range 50 {
 		key := strconv.Itoa(i)

@@ -37,7 +37,8 @@ type writer struct {
 	options []kgo.Opt
 	topic   string
 	logger  *slog.Logger
-	wrote   func(*kgo.Record) error // if set, it is given each record that the topic has taken, and may end the writing
+	wrote   func(*kgo.Record) error     // if set, it is given each record that the topic has taken, and may end the writing
+	ready   func(context.Context) error // if set, it comes before each flush, and may end the writing too
 
 	mu      sync.Mutex
 	waiting []draft
@@ -67,6 +68,11 @@ func (w *writer) write(ctx context.Context, drafts []draft) error {
 	drafts, w.waiting = w.waiting, nil
 	w.mu.Unlock()
 	for w.err == nil && len(drafts) > 0 {
+		if w.ready != nil {
+			if w.err = w.ready(ctx); w.err != nil {
+				break
+			}
+		}
 		var refusal error
 		if drafts, refusal = w.flush(ctx, drafts); refusal != nil {
 			w.err = w.heed(ctx, refusal)
