@@ -21,5 +21,5 @@ Hashes are of the events, so the order, the format and the encoding make no diff
 **Cost.** About 200 reserved pages for a file, of which 104 spell its digest, and up to 224 questions. `send` waits once more for the other region's watermark.
 The checking pass now works out cells. Leaving them out was considered, but signals with no actor would then look alike across cities.
 
-**What is left.** Two runs that begin within a moment of each other, or on the two sides of a cut, don't see each other. To wait for the other region would stop every plain file in a cut.
+**What is left.** Two runs that begin within a moment of each other don't see each other. In a cut `send` asks each region that it reaches within 2 s, and goes on without the other: to wait would stop every plain file in a cut.
 Files that version 5 sent left no claims.

@@ -43,4 +43,12 @@ func TestAFileThatHasChangedCountsNothingTwice(t *testing.T) {
 	c.run("send", alike, "--allow-repeats")
 	c.run("send", alike)
 	counts(7)
+
+	c.Cut()
+	c.waitUntilCutShows()
+	c.run("send", fileWith(t, "cut.csv", rides(8)), "--region", east)
+	fails(t, "already been sent", "send", fileWith(t, "cut.csv", rides(8, 9)), "--dir", c.dir, "--region", west)
+	c.Heal()
+	c.waitUntilHealthy()
+	counts(8)
 }

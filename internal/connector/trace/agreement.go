@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
@@ -97,21 +98,14 @@ func (w way) propose(ctx context.Context, hearTwin func() error, clients ...stor
 
 // proposeToEach is for a sender that reaches both sides of a cut.
 func (w way) proposeToEach(ctx context.Context) error {
-	if w.Dial == nil {
-		return errUnheard
-	}
 	var clients []stored.Cluster
 	for _, region := range []event.Region{event.East, event.West} {
-		reaching, cancel := context.WithTimeout(ctx, timing.Stuck)
-		defer cancel()
-		c, err := w.Dial(reaching, region)
+		c, err := w.reach(ctx, region, w.file, timing.Stuck)
 		if err != nil {
-			return errUnheard
+			return err
 		}
 		defer c.Close()
-		if _, err := c.ListBatchesAt(reaching, w.file, 0, 1); err != nil {
-			return errUnheard
-		} else if fits, err := w.fits(ctx, c); err != nil {
+		if fits, err := w.fits(ctx, c); err != nil {
 			return err
 		} else if !fits {
 			return errBegunElsewhere
@@ -119,6 +113,24 @@ func (w way) proposeToEach(ctx context.Context) error {
 		clients = append(clients, c)
 	}
 	return w.propose(ctx, func() error { return nil }, clients...)
+}
+
+// reach returns a client that keeps to one region, or errUnheard if a source's log there doesn't answer in time.
+func (l Load) reach(ctx context.Context, region event.Region, source string, within time.Duration) (*client.Client, error) {
+	if l.Dial == nil {
+		return nil, errUnheard
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	c, err := l.Dial(ctx, region)
+	if err != nil {
+		return nil, errUnheard
+	}
+	if _, err := c.ListBatchesAt(ctx, source, 0, 1); err != nil {
+		c.Close()
+		return nil, errUnheard
+	}
+	return c, nil
 }
 
 var errBegunElsewhere = errors.New("the regions are cut off, and the other has begun the file, or its copies, in another way, so it could count twice: " +

@@ -8,6 +8,8 @@ import (
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A file that has changed has another digest, and so another source, under which its old records
@@ -122,10 +124,22 @@ func (r repeats) refuse(ctx context.Context, c *client.Client, begun bool) error
 	if r.AllowRepeats || sameFileAgain || r.Replay && !r.StartGiven || c.ClusterName() == "" {
 		return nil
 	}
-	if _, err := (&stored.Lister{Client: c}).Page(ctx, pickSource, 0); err != nil { // which waits for the other region's claims
+	lister := stored.Lister{Client: c}
+	if _, err := lister.Page(ctx, pickSource, 0); err != nil { // which waits for the other region's claims
 		return r.unlessBarred(err)
+	} else if err := r.find(ctx, c); err != nil || !lister.CutOff {
+		return err
 	}
-	return r.find(ctx, c)
+	// A sender often reaches both sides of a cut. A region that is out of reach holds up no file.
+	for _, region := range []event.Region{event.East, event.West} {
+		if side, err := r.reach(ctx, region, pickSource, timing.Fresh); err == nil {
+			defer side.Close()
+			if err := r.find(ctx, side); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // unlessBarred lets a token that admits only the user's own --source do without these claims.
