@@ -223,7 +223,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
 		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
 	}
-	if err == nil && c.ClusterName() != "" {
+	if err == nil {
 		err = repeats.unlessBarred(repeats.claim(ctx, c))
 	}
 	if l.byFields() {

@@ -121,7 +121,7 @@ func (r repeats) keep(ctx context.Context, c stored.Reservations, events []pick,
 // refuse is find for a run that may have to be refused. begun says that the source has batches.
 func (r repeats) refuse(ctx context.Context, c *client.Client, begun bool) error {
 	sameFileAgain := begun && r.Source == ""
-	if r.AllowRepeats || sameFileAgain || r.Replay && !r.StartGiven || c.ClusterName() == "" {
+	if r.AllowRepeats || sameFileAgain || r.Replay && !r.StartGiven {
 		return nil
 	}
 	lister := stored.Lister{Client: c}
