@@ -6,9 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -21,12 +18,6 @@ var errBadDelta = errors.New("a change to the plan does not give the plan that i
 // months still has exactly what the planner has, or finds out.
 func stampOf(p *plan.Plan) *pb.Stamp {
 	return &pb.Stamp{Lineage: p.Lineage, Version: p.Version, Sum: sumOf(diff(&plan.Plan{}, p))}
-}
-
-func sumOf(unstamped *pb.Delta) uint64 {
-	// The only error is a string that is not UTF-8, and all have come through protobuf.
-	whole, _ := proto.MarshalOptions{Deterministic: true}.Marshal(unstamped)
-	return xxhash.Sum64(whole)
 }
 
 func sameStamp(a, b *pb.Stamp) bool {

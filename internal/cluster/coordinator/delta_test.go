@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
@@ -164,4 +166,44 @@ func FuzzReport(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// Sums are stored, and compared between releases. These are the sums that format version 5 gives.
+func TestAPlansSumNeverChanges(t *testing.T) {
+	names := []string{"a", "", strings.Repeat("é", 100)}
+	full := &pb.Delta{Departed: names, RemovedFrom: 300, Removed: names, UnderLoad: true, Raised: 5, Founding: true, Adding: 2, ShardsDropped: 1,
+		Members: []*pb.Member{{}, {Name: "a", Url: "b", PeerAddr: "c", WanAddr: "d", Domain: "e", Down: true, Draining: true, Coordinator: true,
+			Warming: true, SpeedPercent: 150, Cold: true, Reads: 5, Marked: 4, Slow: "disk", SlowSpells: 3}},
+		Shards: []*pb.Shard{{}, {Index: 1, Nodes: names, Leaving: names[:1], Founders: names[1:]}},
+		Ranges: []*pb.Range{{}, {Index: 1, Replicas: names, Keepers: names[:1], Goal: names[1:], Asked: 1 << 63}}}
+	for want, delta := range map[uint64]*pb.Delta{0xef46db3751d8e999: {}, 0x6741857a60c3d4d2: full} {
+		if got := sumOf(delta); got != want {
+			t.Errorf("the sum is %#x, and has to stay %#x", got, want)
+		}
+	}
+}
+
+func TestEveryFieldOfAPlanIsInItsSum(t *testing.T) {
+	d := &pb.Delta{Members: []*pb.Member{{}}, Shards: []*pb.Shard{{}}, Ranges: []*pb.Range{{}}}
+	before := sumOf(d)
+	for _, m := range []protoreflect.Message{d.ProtoReflect(), d.Members[0].ProtoReflect(), d.Shards[0].ProtoReflect(), d.Ranges[0].ProtoReflect()} {
+		for i := range m.Descriptor().Fields().Len() {
+			field := m.Descriptor().Fields().Get(i)
+			switch {
+			case field.Name() == "base", field.Name() == "result":
+				continue
+			case field.IsList():
+				list := m.Mutable(field).List()
+				list.Append(list.NewElement())
+			default:
+				m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{protoreflect.BoolKind: true, protoreflect.StringKind: "a",
+					protoreflect.Uint32Kind: uint32(1), protoreflect.Uint64Kind: uint64(1)}[field.Kind()]))
+			}
+			after := sumOf(d)
+			if after == before {
+				t.Errorf("sumOf leaves out %s", field.FullName())
+			}
+			before = after
+		}
+	}
 }
