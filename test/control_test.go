@@ -1,8 +1,10 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -168,10 +170,30 @@ func TestARollingRestartHandsEverythingOver(t *testing.T) {
 		if !c.Node(name).Retired {
 			t.Errorf("%s didn't exit with 0, so a supervisor would call it failed", name)
 		}
+		began = time.Now()
 		c.start(name)
 		must(t, c.WaitReady(c.patiently()))
+		if ready := time.Now(); ready.Sub(began) < 30*time.Second { // after which a node is ready without etcd
+			if voter := c.becameVoterAt(name, len(log)); voter.After(ready) {
+				t.Errorf("%s was ready %v before it had its vote in etcd (OP-2552)", name, voter.Sub(ready))
+			}
+		}
 	}
 	load.stop()
 	h.check()
 	c.verify(l)
+}
+
+// becameVoterAt returns when a node got its vote in etcd, by what it has logged since an offset.
+func (c *cluster) becameVoterAt(name string, offset int) (at time.Time) {
+	eventually(c.t, name+" votes in etcd", func() error {
+		log, err := os.ReadFile(c.Node(name).Log)
+		must(c.t, err)
+		line := regexp.MustCompile(`time=(\S+) .*became a voter in etcd`).FindSubmatch(log[offset:])
+		if line == nil {
+			return errors.New("its log doesn't say so")
+		}
+		return at.UnmarshalText(line[1])
+	})
+	return at
 }

@@ -160,24 +160,40 @@ func TestARegionIsNotHealthyWhileANodesFsyncHangs(t *testing.T) {
 	contains(t, fmt.Sprint(get(c.Node("east-2").URL+"/readyz", new(any))), "a write to the disk has hung")
 }
 
-// It still hears its leaders, so nothing but the age of its logs shows it.
+// It still hears its leaders, so nothing but the age of its logs shows it. A planner still hears
+// the other nodes' reports too, and so marks itself as slow.
 func TestANodeThatCannotCallOutIsNotReady(t *testing.T) {
 	long(t)
-	c := newFaultyCluster(t)
-	c.waitUntilHealthy()
-	var peers []string
-	for _, n := range c.Nodes() {
-		if n.Name != "east-2" {
-			peers = append(peers, n.Peer, n.WAN)
-		}
+	t.Parallel()
+	for name, plans := range map[string]bool{"the planner": true, "another node": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newFaultyCluster(t)
+			c.waitUntilHealthy()
+			var mute string
+			c.waitForStatus(east, "there is a planner", func(s status) bool {
+				for _, n := range s.Nodes {
+					if slices.Contains(n.Roles, "planner") == plans {
+						mute = n.Name
+					}
+				}
+				return mute != ""
+			})
+			var peers []string
+			for _, n := range c.Nodes() {
+				if n.Name != mute {
+					peers = append(peers, n.Peer, n.WAN)
+				}
+			}
+			c.afflict(mute, faults.Faults{DropTo: peers})
+			time.Sleep(20 * time.Second)
+			for range 10 {
+				time.Sleep(500 * time.Millisecond)
+				if err := get(c.Node(mute).URL+"/readyz", new(any)); !strings.Contains(fmt.Sprint(err), "log shard") {
+					t.Fatalf("%s has reached no other node for 20 s, and its /readyz names no log shard: %v", mute, err)
+				}
+			}
+			c.afflict(mute, faults.Faults{})
+			c.waitUntilHealthy()
+		})
 	}
-	c.afflict("east-2", faults.Faults{DropTo: peers})
-	time.Sleep(20 * time.Second)
-	for range 10 {
-		if time.Sleep(500 * time.Millisecond); !strings.Contains(fmt.Sprint(get(c.Node("east-2").URL+"/readyz", new(any))), "log shard") {
-			t.Fatal("east-2 has reached no other node for 20 s, and is ready")
-		}
-	}
-	c.afflict("east-2", faults.Faults{})
-	c.waitUntilHealthy()
 }

@@ -66,6 +66,7 @@ type Coordinator struct {
 	syncNow  signal
 	stopping atomic.Bool
 	etcdRole atomic.Pointer[etcdRole] // nil unless this node has a part in etcd
+	wasVoter atomic.Bool              // it has been a voter in the embedded etcd since the start
 	term     atomic.Pointer[term]     // nil unless it is the planner
 
 	started  time.Time

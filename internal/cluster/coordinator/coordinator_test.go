@@ -358,6 +358,27 @@ func TestLeaveHandsOver(t *testing.T) {
 	}
 }
 
+func TestLeaveWaitsForAPlannerButNotForGood(t *testing.T) {
+	r := runningRegion(t, 3)
+	planner, others := split(r.nodes)
+	leaving := others[0]
+	stop(planner, others[1])
+	r.await("the planner to be lost", func() bool {
+		p, _ := leaving.knownPlanner()
+		return p == nil
+	})
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if leaving.Leave(ended) == nil {
+		t.Error("it gave up its handover as soon as it knew no planner")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := leaving.Leave(ctx); err != nil {
+		t.Errorf("it kept waiting for a planner that cannot come: %v", err)
+	}
+}
+
 func TestStrangersAreRefused(t *testing.T) {
 	r := runningRegion(t, 3)
 	for want, tweak := range map[string]func(*Config){
@@ -519,4 +540,23 @@ func TestCallersOfStatusShareInspections(t *testing.T) {
 	if len(distinct) > callers/2 || distinct[nil] {
 		t.Errorf("%d callers caused %d inspections", callers, len(distinct))
 	}
+}
+
+// The next node of a rolling restart is stopped as soon as this one is ready (OP-2552).
+func TestARestartedNodeIsReadyOnlyOnceItVotesInEtcd(t *testing.T) {
+	r := runningRegion(t, 3)
+	_, others := split(r.nodes)
+	restarted := others[0]
+	restarted.stop()
+	r.sides.Store(restarted.addr, "cut off")
+	start(restarted)
+	if restarted.AwaitsEtcdVote() == nil {
+		t.Fatal("it has no etcd member, and is ready")
+	}
+	r.sides.Delete(restarted.addr)
+	r.await("its vote", restarted.wasVoter.Load)
+	if err := restarted.AwaitsEtcdVote(); err != nil {
+		t.Fatal(err)
+	}
+	r.awaitWhole(r.nodes...)
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -31,6 +32,19 @@ func (s *etcdRole) memberID() uint64 {
 		return 0
 	}
 	return s.id.Load()
+}
+
+// AwaitsEtcdVote returns an error while a restarted coordinator is not yet a voter in the embedded
+// etcd. A restart replaces the node's etcd member, so stopping the next coordinator before then costs
+// etcd its quorum. The wait ends timing.Restart after the start, because a node can serve without etcd.
+func (c *Coordinator) AwaitsEtcdVote() error {
+	if c.wasVoter.Load() || len(c.cfg.EtcdEndpoints) > 0 || time.Since(c.started) > timing.Restart {
+		return nil
+	}
+	if self, _ := c.local.latest().member(c.self.Name); !self.Coordinator {
+		return nil
+	}
+	return errors.New("waiting to become a voter in etcd")
 }
 
 func (c *Coordinator) etcdHost() registry.Host {
@@ -111,6 +125,12 @@ func (c *Coordinator) sit(ctx context.Context, s *etcdRole, open func() (registr
 	embedded, _ := reg.(*registry.Embedded)
 	if embedded != nil {
 		s.id.Store(embedded.ID())
+		go func() {
+			if embedded.AwaitVote(ctx) == nil { // it fails once the member is closed
+				c.log.Info("became a voter in etcd")
+				c.wasVoter.Store(true)
+			}
+		}()
 	}
 	for {
 		err := reg.Lead(ctx, func(ctx context.Context, store *registry.Term) {

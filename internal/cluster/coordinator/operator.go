@@ -108,11 +108,15 @@ func (c *Coordinator) Remove(ctx context.Context, what *apiv1.RemoveNodeRequest)
 
 // Leave has this node's leaders and publishers moved off, ahead of a graceful
 // stop. Call it while Run is still running, with a deadline.
-// It returns nil once nothing more can be handed over.
+// It returns nil once nothing more can be handed over. The planner may be changing, so
+// it waits for one, but only for timing.Silence in all: a region that is stopping gets no other.
 func (c *Coordinator) Leave(ctx context.Context) error {
 	c.stopping.Store(true)
 	c.syncNow.raise()
-	for c.handingOver() {
+	for patience := timing.Silence; patience > 0 && c.handingOver(); {
+		if p, _ := c.knownPlanner(); p == nil {
+			patience -= timing.Poll
+		}
 		if !pause(ctx, timing.Poll, nil) {
 			return ctx.Err()
 		}
@@ -125,7 +129,7 @@ func (c *Coordinator) Leave(ctx context.Context) error {
 func (c *Coordinator) handingOver() bool {
 	local := c.local.latest()
 	self, member := local.member(c.self.Name)
-	if p, _ := c.knownPlanner(); p == nil || !member {
+	if !member {
 		return false
 	}
 	up := func(name string) bool {

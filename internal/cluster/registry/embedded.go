@@ -176,7 +176,7 @@ func (e *Embedded) save(ctx context.Context, s saving) (bool, error) {
 
 // Close hands over the lead and stops. It does not wait long for an etcd that has lost its peers.
 func (e *Embedded) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), timing.Failover)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Silence) // by when Raft has given a handover up
 	defer cancel()
 	_, _ = call[none](ctx, e, "HandOver", none{})
 	e.kill()

@@ -174,13 +174,17 @@ func (m *member) Watch(known bool, leading *bool) error {
 func (m *member) abdicate() {
 	for range time.Tick(timing.Silence) {
 		if !m.watched.Swap(false) {
-			_ = m.HandOver(none{}, nil) // the next tick tries again
+			_ = m.passLeadAtRandom() // the next tick tries again
 		}
 	}
 }
 
-// HandOver passes the lead to another voter: any one, since some may be down or frozen.
-func (m *member) HandOver(none, *none) error {
+// HandOver passes the lead to the voter that has been connected the longest, and so never to a dead one.
+func (m *member) HandOver(none, *none) error { return m.etcd.Server.TryTransferLeadershipOnShutdown() }
+
+// passLeadAtRandom picks any other voter. The members of two frozen nodes stay connected, so
+// with HandOver they could pass the lead to each other without end.
+func (m *member) passLeadAtRandom() error {
 	others := slices.DeleteFunc(m.etcd.Server.Cluster().Members(), func(p *membership.Member) bool { return p.IsLearner || uint64(p.ID) == m.id() })
 	if !m.leading() || len(others) == 0 {
 		return nil

@@ -248,3 +248,58 @@ func TestAPlanOfLongNamesIsSaved(t *testing.T) {
 		}
 	})
 }
+
+// foundTrio returns three voters, in the order in which they joined. The first leads.
+func foundTrio(t *testing.T) (members []*Embedded) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var nodes []Node
+	for _, name := range []string{"a", "b", "c"} {
+		h := newHost(t)
+		h.Name = name
+		nodes = append(nodes, Node{Name: name, Wanted: true, Heard: true, Boot: 1, URL: h.URL()})
+		joiner := &nodes[len(nodes)-1]
+		var e *Embedded
+		var err error
+		if name == "a" {
+			e, err = Found(h, t.Name(), quiet)
+		}
+		for e == nil && err == nil {
+			members[0].Step(ctx, nodes) // fails until a member leads
+			if _, peers := members[0].MemberID(ctx, *joiner); peers != nil {
+				e, err = Join(h, peers, quiet)
+			}
+			err = errors.Join(err, ctx.Err())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(e.kill)
+		members, joiner.ID = append(members, e), e.ID()
+		if name != "a" {
+			soon, cancel := context.WithTimeout(ctx, time.Second)
+			if e.AwaitVote(soon) == nil {
+				t.Fatalf("%s is a learner, and says that it votes", name)
+			}
+			cancel()
+		}
+		for members[0].Voters(ctx) < len(members) && ctx.Err() == nil {
+			members[0].Step(ctx, nodes) // fails until the learner has caught up
+			time.Sleep(10 * time.Millisecond)
+		}
+		if err := e.AwaitVote(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return members
+}
+
+func TestAStoppingLeaderHandsOverToALiveMember(t *testing.T) {
+	members := foundTrio(t)
+	members[2].kill()
+	for turn := range 10 {
+		if _, err := call[none](t.Context(), members[turn%2], "HandOver", none{}); err != nil {
+			t.Fatalf("handover %d: %v", turn, err)
+		}
+	}
+}

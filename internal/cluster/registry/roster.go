@@ -62,6 +62,12 @@ func (e *Embedded) Voters(ctx context.Context) int {
 	return voters
 }
 
+// AwaitVote returns once this member is a voter, and no longer a learner.
+func (e *Embedded) AwaitVote(ctx context.Context) error {
+	_, err := call[none](ctx, e, "AwaitVote", none{})
+	return err
+}
+
 // The rest runs in the member's process.
 
 type memberID = struct {
@@ -165,4 +171,22 @@ func find(nodes []Node, name string) Node {
 func (m *member) Voters(_ none, voters *int) error {
 	*voters = len(slices.DeleteFunc(m.etcd.Server.Cluster().Members(), func(p *membership.Member) bool { return p.IsLearner }))
 	return nil
+}
+
+// AwaitVote polls, because etcd's ReadyNotify can tell up to 7 s late.
+func (m *member) AwaitVote(none, *none) error {
+	for !m.isVoter() {
+		time.Sleep(timing.Poll)
+	}
+	return nil
+}
+
+func (m *member) isVoter() bool {
+	server := m.etcd.Server
+	// Until a new member has applied the log, its own list shows no learners.
+	if applied := server.AppliedIndex(); applied == 0 || applied < server.CommittedIndex() {
+		return false
+	}
+	self := server.Cluster().Member(server.MemberID())
+	return self != nil && !self.IsLearner
 }
