@@ -333,7 +333,7 @@ Read in a review by a model that wrote none of them, at 1c98c221. They were read
 | test | as strict? |
 |---|---|
 | `TestResumedRegionsNeverBothPriceAZone` (ORD-104) | Yes, and more: it fails on any price from the east for three leases, where the script read once, and it checks the whole record. It lacks the script's 80 ms round trip and its control. |
-| `TestALateResumeDoesNotUndoTheWitness` (ORD-101) | Yes for the script's case: the same order meets the same state, and any price from the east fails it. No node is paused, so an order held inside a node isn't covered. The copy's answer is only logged. Its guard is always stale by then, so it misses ORD-602. |
+| `TestALateResumeDoesNotUndoTheWitness` (ORD-101) | Yes for the script's case: the same order meets the same state, and any price from the east fails it. No node is paused; `TestAResumeInAPausedNodeDoesNotUndoTheWitness` covers an order held inside one. The copy's answer is only logged. Its guard is always stale by then, so it misses ORD-602. |
 | `TestALateCopyOfASettingShortensNoHistory` (PRICE-112) | Nearly. It has both cases, and also wants 200 for each copy. But it checks only the setting, at once and in the east. The script also counted the west's publications 15 s later. Add that count. |
 | `TestASecondRestorePassesTheEpochsOfQuickRestarts` | Yes for the order of epochs. No for time: it now waits as long as the product says, with no bound, so a hold-up of any length passes. Bound `EpochWaitMs`. |
 | `TestATakeoverIsNotRepeatedOnceTheTwinHasItsZonesBack` | Yes. The `conflict` is still wanted, of an order that was never begun, and one owner after both. The repeat's success is the rule for orders. |

@@ -251,3 +251,66 @@ func TestTheCommandsOrderARegionThatHasYetToBeUpgraded(t *testing.T) {
 	c.run("policy", "set", "--max", "3")
 	c.run("node", "remove", "east-4")
 }
+
+// As TestALateResumeDoesNotUndoTheWitness, but the order waits inside a paused node (ORD-101).
+// A resume needs every voter, so the paused node is a fourth one, which has no log.
+func TestAResumeInAPausedNodeDoesNotUndoTheWitness(t *testing.T) {
+	onRequest(t)
+	t.Parallel()
+	c := &cluster{t: t, dir: clusterDir(t), nodes: 4, witness: true}
+	c.launch("--zone-home", zone+"=east", "--ranges", "8", "--shards", "1")
+	c.waitUntilHealthy()
+	var s struct{ Shards []struct{ Voters []string } }
+	must(t, get(c.any(east)+"/v1/status", &s))
+	voters := s.Shards[0].Voters
+	paused := slices.DeleteFunc(c.names(east), func(name string) bool { return slices.Contains(voters, name) })[0]
+	voter, twin := c.Node(voters[0]).URL, c.Node("west-1").URL
+	priceAt := func(url string) (m multiplier, err error) {
+		err = get(url+"/v1/cells/"+pricedCells[0]+"/multiplier", &m)
+		return m, err
+	}
+	awaitOwner := func(url, owner string) {
+		eventually(t, owner+" prices the cell", func() error {
+			m, err := priceAt(url)
+			return unless(err == nil && m.OwnerRegion == owner, "got %+v, %v", m, err)
+		})
+	}
+
+	c.Cut()
+	time.Sleep(2 * lease) // for the east to be exempt
+	c.each(c.Terminate, c.names(east))
+	c.start(c.names(east)...)
+	eventually(t, "the east is dormant", func() error {
+		var s struct{ Shards []struct{ Resumable bool } }
+		err := get(voter+"/v1/status", &s)
+		return unless(len(s.Shards) == 1 && s.Shards[0].Resumable, "got %+v, %v", s, err)
+	})
+	if m, err := priceAt(twin); err == nil {
+		t.Fatalf("the west has taken over, so the resume would be a mistake: %+v", m)
+	}
+	must(t, c.Stop(paused))
+	// The command tries the paused node first. The raw order is sure to be in the node's socket.
+	order := map[string]any{"guard": guardAt(voter)}
+	go post(c.Node(paused).URL+"/v1/region:resume", order, new(any)) // whatever the answer, only the prices count
+	run(t, "region", "resume", east, "--yes", "--timeout", "40s", "--addr", strings.Join([]string{c.Node(paused).URL, voter, twin}, ","))
+	awaitOwner(voter, east)
+
+	c.Heal()
+	for _, url := range []string{voter, twin} {
+		eventually(t, "the witness is ready", func() error {
+			var s struct{ Witness string }
+			err := get(url+"/v1/status", &s)
+			return unless(s.Witness == "ready", "it is %q: %v", s.Witness, err)
+		})
+	}
+	c.Cut()
+	must(t, c.CutFromWitness(east))
+	awaitOwner(twin, west)
+	must(t, c.Continue(paused))
+	for end := time.Now().Add(4 * lease); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if m, err := priceAt(voter); err == nil {
+			t.Fatalf("both regions price the cell, with no new order: the east gives %+v", m)
+		}
+	}
+	awaitOwner(twin, west)
+}

@@ -6,4 +6,4 @@
 - **Fix.** Its guard names the life, and expires. [The design](../guards.md) has the options and the cost.
 - **Test.** `TestAResumeOpensNoLaterLife`.
 
-The script that first showed it pauses a voter, and a resume now needs every voter. It was run again with a fourth node, which has no log, as the paused one.
+The script that first showed it pauses a voter, and a resume now needs every voter. `TestAResumeInAPausedNodeDoesNotUndoTheWitness` pauses a fourth node, which has no log.
