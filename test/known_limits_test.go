@@ -26,12 +26,14 @@ func TestOnSlowCoresARangePricesManyCellsByTheLargestTarget(t *testing.T) {
 			Signal: signals[i%len(signals)], Actor: new(uint64(i)), Value: math.MaxInt32})
 	}
 	answerTo(t, api.Send, &apiv1.SendRequest{Batches: []*apiv1.Batch{batch}})
-	var last error
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+	began := time.Now()
+	for ; time.Since(began) < time.Minute; time.Sleep(time.Second) {
 		page, err := api.ReadArea(t.Context(), connect.NewRequest(&apiv1.ReadAreaRequest{Product: product, Area: []string{zone}, Above: new(1.0)}))
-		if last = err; err == nil && len(page.Msg.Multipliers) > 0 {
-			return
+		if err != nil {
+			t.Log(err)
+		} else if len(page.Msg.Multipliers) > 0 {
+			break
 		}
 	}
-	known.ByChance(t, "PRICE-1703").Errorf("no cell has a new price after a minute; the last read's error is %v", last)
+	known.Measure(t, "PRICE-1703").Below("seconds without a new price", time.Since(began).Seconds(), 60)
 }

@@ -10,4 +10,4 @@ The rest of the refusals were not sorted. Why the greedy client's work makes the
 
 **Tried.** Nothing. Sparing modest clients would turn those refusals into partial answers, and leave the lag.
 
-**Shown by** `TestUnderLoadOnlyAGreedyClientIsRefused` in test.
+**Shown by** `BenchmarkUnderLoadOnlyAGreedyClientIsRefused` in test.

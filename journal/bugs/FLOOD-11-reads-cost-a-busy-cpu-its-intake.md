@@ -9,4 +9,4 @@ In the test, six nodes on one CPU acknowledged 81% of their events in time, and 
 
 **Tried.** [A quieter client](../one-cpu-floods.md#a-quieter-client-not-taken), and [a lower floor for reads](../read-limit.md#what-still-fails). Neither showed a gain.
 
-**Shown by** `TestUnderLoadAFloodOfGoReadsLeavesABusyCPUItsIntake` in test.
+**Shown by** `BenchmarkUnderLoadAFloodOfGoReadsLeavesABusyCPUItsIntake` in test.

@@ -7,4 +7,4 @@
 
 **Cause.** Not known. A first load on new machines went far worse than a second, which may be their hosts supplying memory. [Four earlier causes](../large-regions.md) were mended.
 
-**Shown by** `TestUnderLoadASuddenFullLoadIsTakenAtOnceAndADoubleOneCostsOnlyTheExcess` in test. **It has not been run on such machines.**
+**Shown by** `BenchmarkUnderLoadASuddenFullLoadIsTakenAtOnceAndADoubleOneCostsOnlyTheExcess` in test. **It has not been run on such machines.**

@@ -1,7 +1,7 @@
 # FLOOD-5: A flood of events leaves no room for checkpoints
 
 **Open.** The fix below covers only a leader whose own node is late. `TestAFloodLeavesRoomForCheckpointsOnOtherNodes` shows the rest.
-The cores stay full, so other clients' acks are late too: `TestUnderLoadAFloodOfEventsLeavesOthersAcksOnTime` in test shows that on real processes.
+The cores stay full, so other clients' acks are late too: `BenchmarkUnderLoadAFloodOfEventsLeavesOthersAcksOnTime` in test shows that on real processes.
 In its one run their p99 was 0.8 s, and 45 of 1,201 reads were partial, though every node had ranges. So the fix is not enough there either. Builds at idle priority shared the machine.
 
 It is what was left of [ROW-29](ROW-29-start-of-a-flood.md) on real processes.

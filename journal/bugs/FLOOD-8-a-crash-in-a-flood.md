@@ -13,4 +13,4 @@
 
 **Tried.** A floor under that limit, and shorter holds of refusals. [Neither showed a gain](../connection-triage.md#not-taken).
 
-**Shown by** `TestUnderLoadACrashInAFloodCostsAtMostFiveSeconds` in test. Prices paused for 5.8 s under reads, and both prices and acks for 7 under events. Nothing runs it with TLS. `TestInAnOverloadOnlyReadersWaitBehindReadersConnections` guards the fix.
+**Shown by** `BenchmarkUnderLoadACrashInAFloodCostsAtMostFiveSeconds` in test. Prices paused for 5.8 s under reads, and both prices and acks for 7 under events. Nothing runs it with TLS. `TestInAnOverloadOnlyReadersWaitBehindReadersConnections` guards the fix.

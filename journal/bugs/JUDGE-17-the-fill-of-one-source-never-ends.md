@@ -10,4 +10,4 @@
 
 **Cost.** None: the fill is not measured.
 
-**Tests.** `TestEverySourceFillsFasterThanAcksComeBack`, which fails without the fix, and on request `TestUnderLoadTheBenchmarkFillsFromOneSource`.
+**Tests.** `TestEverySourceFillsFasterThanAcksComeBack`, which fails without the fix, and on request `BenchmarkUnderLoadTheBenchmarkFillsFromOneSource`.

@@ -8,6 +8,6 @@
 
 **Tried.** No fix.
 
-**Test.** `TestOnSlowCoresARangePricesManyCellsByTheLargestTarget` is marked, and waits a minute. It goes by the clock, so CI skips it:
+**Test.** `TestOnSlowCoresARangePricesManyCellsByTheLargestTarget` fails unless a price comes within a minute. It goes by the clock, so CI skips it:
 
     TWINSURGE_LOADS=1 go test -race ./test -run OnSlowCores -v

@@ -6,4 +6,4 @@
 
 **Cause.** Not known. [PROM-10](PROM-10-partial-in-a-rescale.md) has since taken up to 0.3 s off a moving price's age, and may have ended it.
 
-**Shown by** `TestUnderLoadACalmClusterNeverStalls` in test. **It has not been run**, as it takes those machines.
+**Shown by** `BenchmarkUnderLoadACalmClusterNeverStalls` in test. **It has not been run**, as it takes those machines.

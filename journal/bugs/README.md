@@ -16,12 +16,14 @@ if got != want {
 }
 ```
 
-Such a test runs like any other. It fails if its set-up breaks, and also if the symptom is gone. `known.ByChance` is for a bug that shows only in some runs.
-In the simulator, `showBug` takes the place of `scenario`, and is given the words that the run must fail with. `go test -v` prints each symptom.
+Such a test runs like any other. It fails if its set-up breaks, and also if the symptom is gone.
+In the simulator, `showBug` takes the place of `scenario`, and is given a pattern for the whole failure. Every seed must pass or fail with that alone. `go test -v` prints each symptom.
 
-A bug that takes real processes under a load has its test in test/known_loads_linux_test.go. Those go by the clock, so CI skips them. They take six idle CPUs and a quarter of an hour, and their loads suit a virtual EPYC:
+A bug that shows only in some runs, or on some machines, has no such mark. Its check gives its figures to `known.Measure`, which prints each beside its limit and fails on a miss. CI doesn't run these checks.
 
-    TWINSURGE_LOADS=1 go test ./test -run TestUnderLoad -v -timeout 2h
+A bug that takes real processes under a load has such a benchmark in test/known_loads_linux_test.go. Together they take six idle CPUs and a quarter of an hour, and their loads suit a virtual EPYC:
+
+    TWINSURGE_LOADS=1 go test ./test -run '^$' -bench UnderLoad -v -timeout 2h
 
 Three more need a new cluster on separate machines, whose URLs go in `TWINSURGE_LOADS_EAST` and `TWINSURGE_LOADS_WEST`. Run those one at a time.
 

@@ -6,4 +6,4 @@
 
 **Cause.** Not known. The shared disk is suspected of the first, and the machines' hosts of the second.
 
-**Shown by** `TestUnderLoadACalmClusterNeverStalls` in test. **It has not been run**, as it takes 30 minutes at the full load, and 100 GB of disk.
+**Shown by** `BenchmarkUnderLoadACalmClusterNeverStalls` in test. **It has not been run**, as it takes 30 minutes at the full load, and 100 GB of disk.

@@ -10,4 +10,4 @@ At 263c8dce, a region of 12 that was saturated by the full load with full window
 
 Version 1 took [up to 111 s to be healthy](../runs/faults.md#open-faults) after a damaged disk or a rebuild, on machines that were over 90% busy, and refused a few requests a minute after a restart. Standbys give way to live traffic in the same way. That was not measured again.
 
-**Shown by** `TestUnderLoadARestartedRegionIsSoonWhole` in test, on one machine. Its one run showed a mild case: a watermark of 11.9 s between 15 and 25 s after the restart, and of 2.9 s in the next ten. It is too light to show a region that falls further behind.
+**Shown by** `BenchmarkUnderLoadARestartedRegionIsSoonWhole` in test, on one machine. Its one run showed a mild case: a watermark of 11.9 s between 15 and 25 s after the restart, and of 2.9 s in the next ten. It is too light to show a region that falls further behind.

@@ -9,4 +9,4 @@
 
 **Tried.** [A window of moves that follows what the founders can spare, and a wait after each join](../large-regions.md#growth-from-three-nodes), which are both in.
 
-**Shown by** `TestUnderLoadDozensOfNewNodesPauseNothingForFiveSeconds` in test. **It has not been run**, as it takes separate machines.
+**Shown by** `BenchmarkUnderLoadDozensOfNewNodesPauseNothingForFiveSeconds` in test. **It has not been run**, as it takes separate machines.

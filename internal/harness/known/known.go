@@ -2,7 +2,7 @@
 //
 // Such a test runs like any other, and reports the bug's symptom to its Mark and not
 // to its testing.T. So it still fails if its set-up breaks, and it also fails once the
-// symptom is gone, which is when the mark must go.
+// symptom is gone, which is when the mark must go. For a bug that shows only in some runs, see Measure.
 package known
 
 import (
@@ -20,7 +20,7 @@ type Mark struct {
 
 // Bug expects the test to show the bug that journal/bugs has under id.
 func Bug(t testing.TB, id string) *Mark {
-	m := ByChance(t, id)
+	m := &Mark{t: t, id: id}
 	t.Cleanup(func() {
 		if !m.shown.Load() && !t.Failed() && !t.Skipped() {
 			t.Errorf("%s did not show. If it is fixed, take out this test's mark and its line in docs/known-issues.md", id)
@@ -28,9 +28,6 @@ func Bug(t testing.TB, id string) *Mark {
 	})
 	return m
 }
-
-// ByChance is Bug for one that shows only in some runs.
-func ByChance(t testing.TB, id string) *Mark { return &Mark{t: t, id: id} }
 
 // Errorf records that the bug has shown.
 func (m *Mark) Errorf(format string, args ...any) {

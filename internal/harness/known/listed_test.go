@@ -12,9 +12,9 @@ import (
 var (
 	repository = os.DirFS("../../..")
 
-	markOfBug  = regexp.MustCompile(`(?:Bug|ByChance)\(\w+(?:\.t)?, "([A-Z]+-\d+)"`)
+	markOfBug  = regexp.MustCompile(`(?:Bug|Measure)\(\w+(?:\.t)?, "([A-Z]+-\d+)"`)
 	fileOfBug  = regexp.MustCompile(`journal/bugs/([A-Z]+-\d+)-[\w-]+\.md`)
-	nameOfTest = regexp.MustCompile(`\bTest[A-Z]\w+`)
+	nameOfTest = regexp.MustCompile(`\b(?:Test|Benchmark)[A-Z]\w+`)
 	idOfBug    = regexp.MustCompile(`[A-Z]+-\d+`)
 )
 
