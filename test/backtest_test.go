@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // livePrice is a multiplier with its times.
@@ -64,7 +65,7 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 		var etas []json.RawMessage
 		for i := range 30 {
 			etas = append(etas, fmt.Appendf(nil, `{"time_ms": %d, "cell": %q, "product": %q, "signal": "eta", "actor": 1, "value": %d}`,
-				time.Now().UnixMilli(), cells[rand.IntN(len(cells))], []string{"", "smooth"}[i%2], rand.IntN(150)-50))
+				time.Now().UnixMilli(), cells[seeded.Rand.IntN(len(cells))], []string{"", "smooth"}[i%2], seeded.Rand.IntN(150)-50))
 			lines = append(append(lines, etas[i]...), '\n')
 		}
 		eventually(t, "the signal's events are stored", func() error {
@@ -93,7 +94,7 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 	}
 	var rows []eventRow
 	for e := range maps.Values(l.events) {
-		if line, _ := json.Marshal(e); rand.IntN(2) == 0 {
+		if line, _ := json.Marshal(e); seeded.Rand.IntN(2) == 0 {
 			lines = append(append(lines, line...), '\n')
 		} else {
 			rows = append(rows, eventRow{e.Cell, e.TimeMs, e.Kind, e.Actor, e.FareCents, e.Product})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	clusterid "github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 const east, west = "east", "west"
@@ -112,7 +112,7 @@ func (c *cluster) patiently() context.Context {
 // any returns the URL of one of a region's nodes, running or not.
 func (c *cluster) any(region string) string {
 	urls := c.URLs(region)
-	return urls[rand.IntN(len(urls))]
+	return urls[seeded.Rand.IntN(len(urls))]
 }
 
 func (c *cluster) names(region string) (names []string) {

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // sighting is one read of a multiplier that was answered.
@@ -39,7 +40,7 @@ func (c *cluster) startReaders() *history {
 	// Each read has a goroutine, so that those stuck at a frozen node don't hold up the rest.
 	h.readers.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			h.readers.Go(func() { h.read(c.any(regions[rand.IntN(2)]), pricedCells[rand.IntN(len(pricedCells))]) })
+			h.readers.Go(func() { h.read(c.any(regions[seeded.Rand.IntN(2)]), pricedCells[seeded.Rand.IntN(len(pricedCells))]) })
 		}
 	})
 	return h

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,6 +18,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // mirrored is two Avro topics that the east reads, and their mirrors, which the west does.
@@ -62,7 +63,7 @@ func TestATopicAndItsMirrorCountOnce(t *testing.T) {
 	go func() { // this mirror shuffles the partitions, and always repeats some records
 		for t.Context().Err() == nil {
 			from.PollFetches(t.Context()).EachRecord(func(r *kgo.Record) {
-				for range 1 + rand.IntN(10)/9 {
+				for range 1 + seeded.Rand.IntN(10)/9 {
 					to.Produce(t.Context(), &kgo.Record{Topic: "east." + r.Topic, Key: r.Key, Value: r.Value}, nil)
 				}
 			})
@@ -104,13 +105,13 @@ func (m *mirrored) countOnce() {
 		for _, e := range b.Events {
 			value := rideEvent(fmt.Sprint("app-", written/2%3), written/6, e)
 			value["time"] = value["at"]
-			if value["test"] = rand.IntN(20) == 0; value["test"] == false {
+			if value["test"] = seeded.Rand.IntN(20) == 0; value["test"] == false {
 				counted.Events = append(counted.Events, e)
 				if e.Kind == "TRIP_COMPLETED" {
 					counted.Events = append(counted.Events, event{TimeMs: e.TimeMs, Cell: e.Cell, Kind: "DRIVER_AVAILABLE", Actor: e.Actor})
 				}
 			}
-			records = append(records, &kgo.Record{Topic: mirroredTopics[written%2], Key: fmt.Append(nil, written), Value: encoders[rand.IntN(len(encoders))](value)})
+			records = append(records, &kgo.Record{Topic: mirroredTopics[written%2], Key: fmt.Append(nil, written), Value: encoders[seeded.Rand.IntN(len(encoders))](value)})
 			written++
 		}
 		must(t, producer.ProduceSync(t.Context(), records...).FirstErr())

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // pipeline is a broker and a cluster, with what was written to the one and must reach the other.
@@ -91,9 +91,9 @@ func (p *pipeline) produce(b batch) {
 		{"invalid", "no event"}, {"too_old", dated(-2 * time.Hour)}, {"too_new", dated(time.Hour)}, {"invalid", coarse},
 		{"invalid", map[string]any{"time_ms": coarse.TimeMs, "cell": cells[0], "kind": "RIDE_REQUEST", "rider_id": 7}},
 	} {
-		if rand.IntN(20) == 0 || len(p.bad) == 0 {
+		if seeded.Rand.IntN(20) == 0 || len(p.bad) == 0 {
 			r := jsonRecord(bad.value)
-			records, reasons[r] = slices.Insert(records, rand.IntN(len(records)), r), bad.reason
+			records, reasons[r] = slices.Insert(records, seeded.Rand.IntN(len(records)), r), bad.reason
 		}
 	}
 	must(p.t, p.producer.ProduceSync(p.t.Context(), records...).FirstErr())
@@ -249,7 +249,7 @@ func (p *pipeline) aSinkKeepsOrderAndCatchesUp() {
 	crowd := func(kind string, people int) {
 		b := randomBatch(people, cell)
 		for i := range b.Events {
-			b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: rand.Uint64()}
+			b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: seeded.Rand.Uint64()}
 		}
 		p.send(new(ledger), east, b)
 	}

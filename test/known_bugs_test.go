@@ -3,9 +3,10 @@ package test
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // The tests in this file show bugs that are still open: see journal/bugs/README.md.
@@ -31,7 +32,7 @@ func (c *cluster) gather(cell, kind string, people int) {
 func gathering(cell, kind string, people int) batch {
 	b := randomBatch(people, cell)
 	for i := range b.Events {
-		b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: rand.Uint64()}
+		b.Events[i] = event{TimeMs: time.Now().UnixMilli(), Cell: cell, Kind: kind, Actor: seeded.Rand.Uint64()}
 	}
 	return b
 }

@@ -2,10 +2,11 @@ package test
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // load is senders that run beside a test. Each repeats a batch until it is
@@ -26,7 +27,7 @@ func (c *cluster) startLoad(l *ledger, next func() batch, regions ...string) *lo
 	c.t.Cleanup(ld.stop)
 	for i := range sendersPerRegion * len(regions) {
 		ld.senders.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(rand.N(60 * time.Millisecond)) {
+			for ; ctx.Err() == nil; time.Sleep(seeded.N(60 * time.Millisecond)) {
 				b := next()
 				a, err := c.deliver(regions[i%len(regions)], b)
 				if err != nil {
@@ -56,7 +57,7 @@ func (ld *load) flows() {
 	eventually(ld.c.t, "the load gets through", func() error { return unless(ld.acks.Load() >= want, "too few acknowledgements") })
 }
 
-func everyday() batch { return randomBatch(1+rand.IntN(40), cells...) }
+func everyday() batch { return randomBatch(1+seeded.Rand.IntN(40), cells...) }
 
 // pricedCells are those that the tests of multipliers watch.
 var pricedCells = cells[:6]
@@ -66,7 +67,7 @@ func tides() batch {
 	b := randomBatch(12, pricedCells...)
 	for i := range b.Events {
 		e := &b.Events[i]
-		e.TimeMs, e.Kind, e.Actor = time.Now().UnixMilli(), "RIDE_REQUEST", rand.Uint64()
+		e.TimeMs, e.Kind, e.Actor = time.Now().UnixMilli(), "RIDE_REQUEST", seeded.Rand.Uint64()
 		if time.Now().Unix()%6 < 2 {
 			e.Kind = "DRIVER_AVAILABLE"
 		}

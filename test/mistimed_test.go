@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -17,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 // feed makes one sender's events, some of them from phones whose clocks are a day off.
@@ -30,11 +30,11 @@ func (f *feed) next(n, oneBadIn int) []event {
 	b := randomBatch(n, cells...)
 	first := int(f.made.Add(int64(n))) - n
 	for i := range b.Events {
-		if rand.IntN(oneBadIn) > 0 {
+		if seeded.Rand.IntN(oneBadIn) > 0 {
 			f.ledger.record(ack{}, b.slice(i, i+1))
 			continue
 		}
-		b.Events[i].TimeMs += []int64{-1, 1}[rand.IntN(2)] * 24 * time.Hour.Milliseconds()
+		b.Events[i].TimeMs += []int64{-1, 1}[seeded.Rand.IntN(2)] * 24 * time.Hour.Milliseconds()
 		f.bad = append(f.bad, first+i)
 	}
 	return b.Events

@@ -1,13 +1,13 @@
 package test
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 var kinds = []string{"DRIVER_AVAILABLE", "DRIVER_BUSY", "RIDE_REQUEST", "TRIP_COMPLETED"}
@@ -15,16 +15,16 @@ var kinds = []string{"DRIVER_AVAILABLE", "DRIVER_BUSY", "RIDE_REQUEST", "TRIP_CO
 // randomBatch returns events from a fresh source. They reach back past the
 // longest window, their actors repeat, and the seqs often span two log shards.
 func randomBatch(n int, cells ...string) batch {
-	b := batch{Source: rand.Text(), FirstSeq: (1+mathrand.Uint64N(1<<40))<<16 - mathrand.Uint64N(uint64(2*n))}
+	b := batch{Source: seeded.Text(), FirstSeq: (1+seeded.Rand.Uint64N(1<<40))<<16 - seeded.Rand.Uint64N(uint64(2*n))}
 	for range n {
-		reach := []int64{1000, 70_000, 1_000_000}[mathrand.IntN(3)]
-		e := event{TimeMs: time.Now().UnixMilli() - mathrand.Int64N(reach), Cell: cells[mathrand.IntN(len(cells))],
-			Kind: kinds[mathrand.IntN(len(kinds))], Actor: mathrand.Uint64N(200)}
-		if mathrand.IntN(4) == 0 {
-			e.TimeMs -= e.TimeMs%1000 + mathrand.Int64N(2) // on either side of a window's edge
+		reach := []int64{1000, 70_000, 1_000_000}[seeded.Rand.IntN(3)]
+		e := event{TimeMs: time.Now().UnixMilli() - seeded.Rand.Int64N(reach), Cell: cells[seeded.Rand.IntN(len(cells))],
+			Kind: kinds[seeded.Rand.IntN(len(kinds))], Actor: seeded.Rand.Uint64N(200)}
+		if seeded.Rand.IntN(4) == 0 {
+			e.TimeMs -= e.TimeMs%1000 + seeded.Rand.Int64N(2) // on either side of a window's edge
 		}
 		if e.Kind == "TRIP_COMPLETED" {
-			e.FareCents = mathrand.Uint32()
+			e.FareCents = seeded.Rand.Uint32()
 		}
 		b.Events = append(b.Events, e)
 	}
@@ -38,10 +38,10 @@ func (b batch) slice(from, to int) batch {
 // rebatched returns the same events in other batches, in another order.
 func (b batch) rebatched() (parts []batch) {
 	for from := 0; from < len(b.Events); {
-		to := min(from+1+mathrand.IntN(len(b.Events)/3+1), len(b.Events))
+		to := min(from+1+seeded.Rand.IntN(len(b.Events)/3+1), len(b.Events))
 		parts, from = append(parts, b.slice(from, to)), to
 	}
-	mathrand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	seeded.Rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
 	return parts
 }
 
@@ -167,7 +167,7 @@ func (c *cluster) verify(l *ledger) map[string]shards {
 		if !node.Running {
 			continue
 		}
-		for _, endMs := range []int64{0, (time.Now().Unix() - 1 - mathrand.Int64N(120)) * 1000} {
+		for _, endMs := range []int64{0, (time.Now().Unix() - 1 - seeded.Rand.Int64N(120)) * 1000} {
 			for i, got := range c.readAll(node.URL, commit, endMs) {
 				if _, seen := agreed[cells[i]]; !seen {
 					agreed[cells[i]] = got.Shards

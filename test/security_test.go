@@ -1,7 +1,6 @@
 package test
 
 import (
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -22,6 +21,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 	"github.com/twinsurge/twinsurge/internal/platform/children"
 	reasons "github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -300,7 +300,7 @@ func TestSecuredCluster(t *testing.T) {
 			return pool.Call(t.Context(), express.Send, &apiv1.SendRequest{Batches: []*apiv1.Batch{{Source: source,
 				Events: []*apiv1.Event{{TimeMs: time.Now().UnixMilli(), Cell: cells[1], Kind: apiv1.Kind_RIDE_REQUEST, Actor: new(uint64)}}}}}, new(apiv1.SendResponse))
 		}
-		eventually(t, "a write is taken", func() error { return sendAs("app/" + rand.Text()) })
+		eventually(t, "a write is taken", func() error { return sendAs("app/" + seeded.Text()) })
 		for _, err := range []error{sendAs("other/x"), pool.Call(t.Context(), express.GetCell, &apiv1.GetCellRequest{Cell: cells[1]}, new(apiv1.Cell))} {
 			must(t, unless(reasons.ReasonOf(err) == reasons.Forbidden, "beyond its grant, got %v", err))
 		}

@@ -15,6 +15,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
@@ -215,7 +216,7 @@ func TestThePastIsForgotten(t *testing.T) {
 	for second := began.Second(); len(kept) < 4; second++ {
 		w.Advance(second, second)
 		for range 10 {
-			w.Apply([]event.Event{{Time: second.Millis(), Cell: centre, Kind: event.RideRequest, Actor: rand.Uint64()}})
+			w.Apply([]event.Event{{Time: second.Millis(), Cell: centre, Kind: event.RideRequest, Actor: seeded.Rand.Uint64()}})
 		}
 		if second%60 == 0 {
 			must(0, w.save())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -27,8 +27,8 @@ var someCells = cellsAround(1000)
 func someEvents(n int) []event.Event {
 	events := make([]event.Event, n)
 	for i := range events {
-		events[i] = event.Event{Time: testNow - rand.N[event.Millis](50), Cell: someCells[rand.N(len(someCells))],
-			Actor: rand.N[uint64](3e6), Kind: rand.N[event.Kind](event.Kinds), FareCents: rand.N[uint32](2) * 700}
+		events[i] = event.Event{Time: testNow - seeded.N[event.Millis](50), Cell: someCells[seeded.N(len(someCells))],
+			Actor: seeded.N[uint64](3e6), Kind: seeded.N[event.Kind](event.Kinds), FareCents: seeded.N[uint32](2) * 700}
 	}
 	return events
 }
@@ -61,16 +61,16 @@ func TestAnyBatchingAtAnyNodeStoresEachEventOnce(t *testing.T) {
 		for round := range 200 {
 			var batches []*apiv1.Batch
 			known, sent := len(want), 0
-			for range 1 + rand.N(5) {
-				source, from := fmt.Sprint("source-", rand.N(20)), rand.N(len(events))
-				some := events[from : from+1+rand.N(len(events)-from)]
-				batches = append(batches, []func(string, uint64, []event.Event) *apiv1.Batch{packed, unpacked}[rand.N(2)](source, uint64(firstSeq+from), some))
+			for range 1 + seeded.N(5) {
+				source, from := fmt.Sprint("source-", seeded.N(20)), seeded.N(len(events))
+				some := events[from : from+1+seeded.N(len(events)-from)]
+				batches = append(batches, []func(string, uint64, []event.Event) *apiv1.Batch{packed, unpacked}[seeded.N(2)](source, uint64(firstSeq+from), some))
 				for i, e := range some {
 					want[identity{source, uint64(firstSeq + from + i)}] = e
 				}
 				sent += len(some)
 			}
-			w.set(func() { w.leader = [2]int{rand.N(3), rand.N(3)} })
+			w.set(func() { w.leader = [2]int{seeded.N(3), seeded.N(3)} })
 			ack, err := w.nodes[round%2][round%3].send(batches...)
 			if err != nil {
 				t.Fatal(err)

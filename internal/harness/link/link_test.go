@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 )
 
 const silence = 300 * time.Millisecond // how long a test listens for what must not come
@@ -150,10 +151,10 @@ func TestStreamSurvivesFlappingIntact(t *testing.T) {
 	go func() {
 		defer east.Close()
 		for rest := sent; len(rest) > 0; {
-			n := min(len(rest), 1+rand.IntN(1<<rand.IntN(19)))
+			n := min(len(rest), 1+seeded.Rand.IntN(1<<seeded.Rand.IntN(19)))
 			east.Write(rest[:n])
 			rest = rest[n:]
-			if rand.IntN(100) == 0 {
+			if seeded.Rand.IntN(100) == 0 {
 				c.Cut(event.East)
 				time.AfterFunc(20*time.Millisecond, c.Heal)
 			}

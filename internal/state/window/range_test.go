@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/seeded"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 )
 
@@ -221,7 +222,7 @@ func TestRangesWriteTheirBasesAtDifferentTimes(t *testing.T) {
 func TestSameCallsGiveSameBytes(t *testing.T) {
 	first := runModel(t, 7, map[string]int{})
 	defer func(old uint64) { scatter = old }(scatter)
-	scatter = rand.Uint64() | 1
+	scatter = seeded.Rand.Uint64() | 1
 	if second := runModel(t, 7, map[string]int{}); len(first) == 0 || !reflect.DeepEqual(first, second) {
 		t.Errorf("two runs gave\n%v\n%v", first, second)
 	}
@@ -232,7 +233,7 @@ func TestSameCallsOnManyCellsGiveSameBytes(t *testing.T) {
 	defer func(old uint64) { scatter = old }(scatter)
 	var checkpoints [2][]Piece
 	for i := range checkpoints {
-		scatter = rand.Uint64() | 1
+		scatter = seeded.Rand.Uint64() | 1
 		random, disk := rand.New(rand.NewPCG(1, 2)), newMemoryDisk()
 		r := mustLoad(t, nil, disk)
 		for now := testStart; now < testStart+10; now++ {
