@@ -108,63 +108,66 @@ func TestSendGoesAroundFaults(t *testing.T) {
 }
 
 func TestPinnedClientStaysInItsRegion(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Region: "west", Pinned: true})
-	f.each(1, (*fakeNode).kill)
-	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-	defer cancel()
-	if _, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)}); !errors.Is(err, context.DeadlineExceeded) || f.sends(0) > 0 {
-		t.Errorf("got %v after %d requests to the east", err, f.sends(0))
-	}
+	inMadeUpTime(t, client.Config{Region: "west", Pinned: true}, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		f.each(1, (*fakeNode).kill)
+		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		defer cancel()
+		if _, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(1)}); !errors.Is(err, context.DeadlineExceeded) || f.sends(0) > 0 {
+			t.Errorf("got %v after %d requests to the east", err, f.sends(0))
+		}
+	})
 }
 
 func TestOverloadPushesBackAndLosesNothing(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Patience: time.Minute, MaxBufferedEvents: 100})
-	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Overloaded)) })
-	p := c.NewProducer(client.ProducerConfig{BatchEvents: 100})
-	began, taken := time.Now(), 0
-	brief, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
-	defer cancel()
-	for ; taken < 10_000; taken += 100 {
-		if _, err := p.Produce(brief, someEvents(100)...); err != nil {
-			break
+	inMadeUpTime(t, client.Config{Patience: time.Minute, MaxBufferedEvents: 100}, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Overloaded)) })
+		p := c.NewProducer(client.ProducerConfig{BatchEvents: 100})
+		began, taken := time.Now(), 0
+		brief, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+		defer cancel()
+		for ; taken < 10_000; taken += 100 {
+			if _, err := p.Produce(brief, someEvents(100)...); err != nil {
+				break
+			}
 		}
-	}
-	if sends := f.sends(0); taken > 200 || sends > 1+int64(time.Since(began)/time.Second) || f.sends(1) > 0 {
-		t.Errorf("took %d events and made %d requests", taken, sends)
-	}
-	f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
-	if err := p.Flush(ctx); err != nil || f.stored() != taken {
-		t.Errorf("%d of %d events stored: %v", f.stored(), taken, err)
-	}
+		if sends := f.sends(0); taken > 200 || sends > 1+int64(time.Since(began)/time.Second) || f.sends(1) > 0 {
+			t.Errorf("took %d events and made %d requests", taken, sends)
+		}
+		f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
+		if err := p.Flush(ctx); err != nil || f.stored() != taken {
+			t.Errorf("%d of %d events stored: %v", f.stored(), taken, err)
+		}
+	})
 }
 
 func TestAWaitThatEndsSaysWhatRanOut(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{Patience: time.Minute, MaxBufferedEvents: 2})
-	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.DiskFull)) })
-	p := c.NewProducer(client.ProducerConfig{})
-	receipt := must(p.Produce(ctx, someEvents(1)...))
-	send := func(events int) func(context.Context) error {
-		return func(ctx context.Context) error {
-			_, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(events)})
-			return err
-		}
-	}
-	for name, wait := range map[string]func(context.Context) error{"Send": send(1), "Send, for room": send(2), "Flush": p.Flush,
-		"Wait": func(ctx context.Context) error {
-			_, err := receipt.Wait(ctx)
-			return err
-		}} {
-		brief, cancel := context.WithCancel(ctx)
-		go func(before int64) {
-			for f.sends(0) < before+3 && ctx.Err() == nil {
-				time.Sleep(time.Millisecond)
+	inMadeUpTime(t, client.Config{Patience: time.Minute, MaxBufferedEvents: 2}, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.DiskFull)) })
+		p := c.NewProducer(client.ProducerConfig{})
+		receipt := must(p.Produce(ctx, someEvents(1)...))
+		send := func(events int) func(context.Context) error {
+			return func(ctx context.Context) error {
+				_, err := c.Send(ctx, client.Batch{Source: "s", Events: someEvents(events)})
+				return err
 			}
-			cancel()
-		}(f.sends(0))
-		if err := wait(brief); !errors.Is(err, context.Canceled) || client.ReasonOf(err) != client.DiskFull {
-			t.Errorf("%s: got %v", name, err)
 		}
-	}
+		for name, wait := range map[string]func(context.Context) error{"Send": send(1), "Send, for room": send(2), "Flush": p.Flush,
+			"Wait": func(ctx context.Context) error {
+				_, err := receipt.Wait(ctx)
+				return err
+			}} {
+			brief, cancel := context.WithCancel(ctx)
+			go func(before int64) {
+				for f.sends(0) < before+3 && ctx.Err() == nil {
+					time.Sleep(time.Millisecond)
+				}
+				cancel()
+			}(f.sends(0))
+			if err := wait(brief); !errors.Is(err, context.Canceled) || client.ReasonOf(err) != client.DiskFull {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
+	})
 }
 
 func TestCloseSettlesWhatIsPending(t *testing.T) {
@@ -188,16 +191,17 @@ func TestCellsComeBackInOrder(t *testing.T) {
 }
 
 func TestReadsGoAroundAFrozenReplica(t *testing.T) {
-	ctx, f, c := dial(t, client.Config{})
-	f.regions[0][0].frozen.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, 9*time.Second) // before any attempt is given up
-	defer cancel()
-	cells := someCells(49)
-	for i, answer := range must(c.Cells(ctx, cells, client.ReadOptions{})) {
-		if alone := must(c.Cell(ctx, cells[i], client.ReadOptions{})); answer.Cell != cells[i].String() || alone.Cell != answer.Cell {
-			t.Errorf("the answers for %s are for %s and %s", cells[i], answer.Cell, alone.Cell)
+	inMadeUpTime(t, client.Config{}, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		f.regions[0][0].frozen.Store(true)
+		ctx, cancel := context.WithTimeout(ctx, 9*time.Second) // before any attempt is given up
+		defer cancel()
+		cells := someCells(49)
+		for i, answer := range must(c.Cells(ctx, cells, client.ReadOptions{})) {
+			if alone := must(c.Cell(ctx, cells[i], client.ReadOptions{})); answer.Cell != cells[i].String() || alone.Cell != answer.Cell {
+				t.Errorf("the answers for %s are for %s and %s", cells[i], answer.Cell, alone.Cell)
+			}
 		}
-	}
+	})
 }
 
 func (f *fakeCluster) publish(region int, epoch, version uint64) {
@@ -277,46 +281,48 @@ func TestWritesComeHomeWhenTheirRegionRecovers(t *testing.T) {
 }
 
 func TestNoWriteWaitsWhileTheWayHomeIsTried(t *testing.T) {
-	ctx, f, c := dial(t, patient)
-	batch := client.Batch{Source: "s", Events: someEvents(1)}
-	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
-	must(c.Send(ctx, batch))
-	f.each(0, func(n *fakeNode) { n.leaderless.Store(true) })
-	for tried := f.sends(0); f.sends(0) < tried+3; {
-		ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
-		_, err := c.Send(ctx, batch)
-		if cancel(); err != nil {
-			t.Fatal(err)
+	inMadeUpTime(t, patient, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		batch := client.Batch{Source: "s", Events: someEvents(1)}
+		f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
+		must(c.Send(ctx, batch))
+		f.each(0, func(n *fakeNode) { n.leaderless.Store(true) })
+		for tried := f.sends(0); f.sends(0) < tried+3; {
+			ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
+			_, err := c.Send(ctx, batch)
+			if cancel(); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
+	})
 }
 
 func TestNoWriteWaitsForAShardThatComesBackLast(t *testing.T) {
-	ctx, f, c := dial(t, patient)
-	sourceOf := func(shard event.Shard) (source string) {
-		for source = "s"; event.ShardOf(source, 0, fakeShards) != shard; source += "s" {
+	inMadeUpTime(t, patient, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		sourceOf := func(shard event.Shard) (source string) {
+			for source = "s"; event.ShardOf(source, 0, fakeShards) != shard; source += "s" {
+			}
+			return source
 		}
-		return source
-	}
-	early, late := client.Batch{Source: sourceOf(0), Events: someEvents(1)}, client.Batch{Source: sourceOf(fakeShards - 1), Events: someEvents(1)}
-	f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
-	must(c.Send(ctx, late))
-	f.lateShard.Store(true)
-	f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
+		early, late := client.Batch{Source: sourceOf(0), Events: someEvents(1)}, client.Batch{Source: sourceOf(fakeShards - 1), Events: someEvents(1)}
+		f.each(0, func(n *fakeNode) { n.refusal.Store(new(client.Unavailable)) })
+		must(c.Send(ctx, late))
+		f.lateShard.Store(true)
+		f.each(0, func(n *fakeNode) { n.refusal.Store(nil) })
 
-	ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
-	defer cancel()
-	for range 3 { // one node leads both, so they share a request
-		if err := c.SendAsync(ctx, early, func(client.Ack, error) {}); err != nil {
-			t.Fatal(err)
+		ctx, cancel := context.WithTimeout(ctx, 8*time.Second) // less than the client lets a node hold a write
+		defer cancel()
+		for range 3 { // one node leads both, so they share a request
+			if err := c.SendAsync(ctx, early, func(client.Ack, error) {}); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := c.Send(ctx, late); err != nil {
+				t.Fatal(err)
+			}
 		}
-		if _, err := c.Send(ctx, late); err != nil {
-			t.Fatal(err)
+		if ack, err := c.Send(ctx, early); err != nil || ack.Region != "east" {
+			t.Errorf("a write for the shard that is back got %v, %v", ack, err)
 		}
-	}
-	if ack, err := c.Send(ctx, early); err != nil || ack.Region != "east" {
-		t.Errorf("a write for the shard that is back got %v, %v", ack, err)
-	}
+	})
 }
 
 func TestAnOverloadWaitsInTheClient(t *testing.T) {
@@ -362,25 +368,26 @@ func TestSmallWritesBehindUnansweredOnesBecomeLarge(t *testing.T) {
 }
 
 func TestASlowWatcherIsHandedNoReadThatHasAged(t *testing.T) {
-	ctx, f, c := dial(t, patient)
-	next, stop := iter.Pull2(c.Watch(ctx, 0))
-	defer stop()
-	cells := someCells(10)
-	f.publish(0, 6, 8)
-	f.stream <- &apiv1.Multiplier{Cell: cells[0].String(), Multiplier: 1, Epoch: 5, Version: 1}
-	if m, err, _ := next(); !m.GetPartial() {
-		t.Fatalf("a price with an old watermark came as %v, %v", m, err)
-	}
-	for _, cell := range cells {
-		f.stream <- &apiv1.Multiplier{Cell: cell.String(), Multiplier: 3.4, Epoch: 5, Version: 7}
-	}
-	time.Sleep(200 * time.Millisecond) // so that they are read together
-	next()
-	f.publish(0, 6, 9)
-	time.Sleep(1100 * time.Millisecond)
-	for range cells[1:] {
-		if m, err, _ := next(); m.GetVersion() != 9 {
-			t.Fatalf("the watch gave %v, %v", m, err)
+	inMadeUpTime(t, patient, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		next, stop := iter.Pull2(c.Watch(ctx, 0))
+		defer stop()
+		cells := someCells(10)
+		f.publish(0, 6, 8)
+		f.stream <- &apiv1.Multiplier{Cell: cells[0].String(), Multiplier: 1, Epoch: 5, Version: 1}
+		if m, err, _ := next(); !m.GetPartial() {
+			t.Fatalf("a price with an old watermark came as %v, %v", m, err)
 		}
-	}
+		for _, cell := range cells {
+			f.stream <- &apiv1.Multiplier{Cell: cell.String(), Multiplier: 3.4, Epoch: 5, Version: 7}
+		}
+		time.Sleep(200 * time.Millisecond) // so that they are read together
+		next()
+		f.publish(0, 6, 9)
+		time.Sleep(1100 * time.Millisecond)
+		for range cells[1:] {
+			if m, err, _ := next(); m.GetVersion() != 9 {
+				t.Fatalf("the watch gave %v, %v", m, err)
+			}
+		}
+	})
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/harness/memnet"
+	"github.com/twinsurge/twinsurge/internal/platform/clock/clocktest"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 
@@ -83,7 +85,10 @@ type fakeNode struct {
 	readsPaidAt                    time.Time
 }
 
-func newFakeCluster() *fakeCluster {
+func newFakeCluster() *fakeCluster { return newFakeClusterAt(moveToOwnAddress) }
+
+// newFakeClusterAt lets place give each node's server its listener.
+func newFakeClusterAt(place func(*httptest.Server)) *fakeCluster {
 	f := &fakeCluster{events: map[identity]event.Event{}, stream: make(chan *apiv1.Multiplier, 100)}
 	for region := range f.regions {
 		for index := range 3 {
@@ -93,7 +98,10 @@ func newFakeCluster() *fakeCluster {
 			shortCut := &express.Server{Life: n.life, Handle: n.serveExpress, SlowLimit: time.Minute, IdleLimit: time.Minute}
 			n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if f.requests.Add(1); n.frozen.Load() {
-					<-r.Context().Done()
+					select {
+					case <-r.Context().Done():
+					case <-n.life.Done():
+					}
 					return
 				}
 				if r.URL.Path == express.Path && !f.onlyHTTP.Load() {
@@ -105,7 +113,7 @@ func newFakeCluster() *fakeCluster {
 			n.server.Config.Protocols = new(http.Protocols)
 			n.server.Config.Protocols.SetHTTP1(true)
 			n.server.Config.Protocols.SetUnencryptedHTTP2(true)
-			moveToOwnAddress(n.server)
+			place(n.server)
 			n.server.Start()
 			f.regions[region] = append(f.regions[region], n)
 		}
@@ -126,7 +134,26 @@ func exampleURL() string { return newFakeCluster().regions[0][0].server.URL }
 
 // dial returns a cluster and a client of its east, and a context for the test.
 func dial(t *testing.T, cfg client.Config) (context.Context, *fakeCluster, *client.Client) {
-	f := newFakeCluster()
+	return dialCluster(t, newFakeCluster(), cfg)
+}
+
+// inMadeUpTime is dial for a test whose result depends on how much happens in a given time.
+// Time passes only while everyone waits, so a busy machine changes nothing.
+func inMadeUpTime(t *testing.T, cfg client.Config, test func(*testing.T, context.Context, *fakeCluster, *client.Client)) {
+	clocktest.Run(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(2 * time.Minute) }) // for calls and probes to run out
+		network, nodes := new(memnet.Network), 0
+		f := newFakeClusterAt(func(server *httptest.Server) {
+			nodes++
+			server.Listener.Close()
+			server.Listener = network.Listen(fmt.Sprint("127.0.0.1:", nodes))
+		})
+		ctx, _, c := dialCluster(t, f, client.OnNetwork(cfg, network))
+		test(t, ctx, f, c)
+	})
+}
+
+func dialCluster(t *testing.T, f *fakeCluster, cfg client.Config) (context.Context, *fakeCluster, *client.Client) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	cfg.URLs = []string{f.regions[0][0].server.URL}
 	c, err := client.Dial(ctx, cfg)

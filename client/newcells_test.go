@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -13,37 +14,38 @@ import (
 
 func TestEventsForARefusedCellHoldUpNoOthers(t *testing.T) {
 	const batches, size = 100, 1000
-	ctx, f, c := dial(t, client.Config{MaxBufferedEvents: batches * size / 5, Patience: 5 * time.Second})
-	cells := h3.Cell(0x862a100d7ffffff).Children(9)
-	f.newCell.Store(uint64(cells[1]))
-	events := slices.Repeat([]client.Event{{Time: client.Millis(time.Now().UnixMilli()), Cell: client.Cell(cells[0]), Kind: event.RideRequest, Actor: 1}}, size)
-	events[size/2].Cell = client.Cell(cells[1])
-	acks := make(chan client.Ack, batches)
-	for i := range uint64(batches) {
-		if err := c.SendAsync(ctx, client.Batch{Source: "a", FirstSeq: i * size, Events: events}, func(ack client.Ack, err error) {
-			if err != nil && ctx.Err() == nil {
-				t.Error(err)
+	inMadeUpTime(t, client.Config{MaxBufferedEvents: batches * size / 5, Patience: 5 * time.Second}, func(t *testing.T, ctx context.Context, f *fakeCluster, c *client.Client) {
+		cells := h3.Cell(0x862a100d7ffffff).Children(9)
+		f.newCell.Store(uint64(cells[1]))
+		events := slices.Repeat([]client.Event{{Time: client.Millis(time.Now().UnixMilli()), Cell: client.Cell(cells[0]), Kind: event.RideRequest, Actor: 1}}, size)
+		events[size/2].Cell = client.Cell(cells[1])
+		acks := make(chan client.Ack, batches)
+		for i := range uint64(batches) {
+			if err := c.SendAsync(ctx, client.Batch{Source: "a", FirstSeq: i * size, Events: events}, func(ack client.Ack, err error) {
+				if err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+				acks <- ack
+			}); err != nil {
+				t.Fatalf("batch %d: %v", i, err)
 			}
-			acks <- ack
-		}); err != nil {
-			t.Fatalf("batch %d: %v", i, err)
 		}
-	}
-	for f.stored() < batches*(size-1) && ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if f.stored() != batches*(size-1) || len(acks) > 0 {
-		t.Fatalf("while the cell is refused, %d events are stored and %d batches acknowledged", f.stored(), len(acks))
-	}
-	f.newCell.Store(0)
-	for range batches {
-		if ack := <-acks; ack.Accepted+ack.Duplicates != size {
-			t.Errorf("an ack is %+v", ack)
+		for f.stored() < batches*(size-1) && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
 		}
-	}
-	for seq := range uint64(batches * size) {
-		if got := f.events[identity{"a", seq}]; got != events[seq%size] {
-			t.Fatalf("seq %d is %+v", seq, got)
+		if f.stored() != batches*(size-1) || len(acks) > 0 {
+			t.Fatalf("while the cell is refused, %d events are stored and %d batches acknowledged", f.stored(), len(acks))
 		}
-	}
+		f.newCell.Store(0)
+		for range batches {
+			if ack := <-acks; ack.Accepted+ack.Duplicates != size {
+				t.Errorf("an ack is %+v", ack)
+			}
+		}
+		for seq := range uint64(batches * size) {
+			if got := f.events[identity{"a", seq}]; got != events[seq%size] {
+				t.Fatalf("seq %d is %+v", seq, got)
+			}
+		}
+	})
 }
