@@ -33,6 +33,9 @@ The plan was to delete `storedReading` outright, since version 4's source is ref
 It makes that call only if the topic has no boundaries yet. After any later source has looked at the topic, version 4 stores its scheme, commits past dead letters, and is refused only at its first send.
 Nodes of version 5 have left such schemes too. So `dropUnusedReading` replaces the scheme's reading if the cluster has the identity from later connectors alone. It goes by no offsets, which is what CONN-2601 tripped over.
 
+Two more faults showed on reading the first version of the change. The same dead letter made the successor's topic pass for one that version 4 had checked: see [CONN-2451](bugs/CONN-2451-a-rewound-topic-of-version-4-is-refused.md).
+And a twin counted as old while any member was listed at version 4, so a node that was down during the upgrade would have kept every connector waiting. One upgraded member is now enough.
+
 ## What is kept, and where it ends
 
 Stored events of old programs must not count again, so the code that recognises their names stays. Each kind of name has an end:

@@ -100,6 +100,21 @@ func TestProgramsBeforeVersion5CountNothingAgain(t *testing.T) {
 			must(t, err)
 			ends.Each(func(end kadm.ListedOffset) { must(t, unless(end.Offset == 0, "there are %d dead letters", end.Offset)) })
 		},
+		"version 4 is refused at a mirror that it reads by offset": func(t *testing.T) {
+			c := startCluster(t, "--ranges", "8")
+			r, mirror := begin(t, c), begin(t, c)
+			r.writeLines(r.respelt(0, 5))
+			r.readBy(5, r.source("--mapping", mapping))
+			wrong := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping)}
+			fails(t, "--distinct-from", mirror.sourceArgs(wrong...)...)
+			mirror.writeLines("not JSON\n")
+			old := mirror.sourceOf(v4, wrong...)
+			mirror.committed((&pipeline{cluster: c}).group(east))
+			mirror.writeLines(r.respelt(0, 5))
+			must(t, unless(old.Wait() != nil, "version 4 went on"))
+			fails(t, "--distinct-from", mirror.sourceArgs(wrong...)...) // its offset is no sign that it was checked
+			r.counted(5)
+		},
 		"version 4 is refused at a mirror": func(t *testing.T) { // CONN-2601, CONN-2602
 			r, mirror := begin(t, byFields), begin(t, byFields)
 			r.writeLines(r.respelt(0, 5))

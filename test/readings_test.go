@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
@@ -74,6 +75,33 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			r.counted(9)
 			got := c.totalsSoFar(r.cell).FareCents
 			must(t, unless(got == 5, "only version 4's five requests have a fare of a cent, and they add up to %d", got))
+		},
+		"unchecked copies of a file with fares": func(t *testing.T) { // CONN-2452
+			r := begin(t)
+			send := func(text string) []string {
+				mapping := fileWith(t, "m.yaml", plain+"identity: {source: cell, seq: n, name: unchecked, unchecked: true}")
+				return []string{"send", fileWith(t, "rides.ndjson", text), "--dir", c.dir, "--mapping", mapping, "--region", east}
+			}
+			must(t, daemon(t, old, send(lines(r, 0, 5))...).Wait())
+			run(t, send(lines(r, 0, 9))...)
+			r.counted(9)
+			fails(t, "already sent other events", send(strings.ReplaceAll(lines(r, 0, 9), `"fare": 1`, `"fare": 2`))...)
+		},
+		"two topics are rewound before their upgrade": func(t *testing.T) { // CONN-2451
+			c := startCluster(t, "--ranges", "8")
+			topics := map[string]*rides{"rides": begin(t), "parcels": begin(t)}
+			for name, r := range topics {
+				r.cluster, r.flags = c, []string{"--mapping", named(name), "--source-prefix", r.topic + "/"}
+				write(r, 0, 5)
+				source := r.sourceOf(old)
+				r.readBy(5, source)
+				source.stop()
+				must(t, r.broker.admin.CommitAllOffsets(t.Context(), (&pipeline{cluster: c}).group(east), kadm.Offsets{r.topic: {0: {At: 2}}}))
+			}
+			for _, r := range topics {
+				write(r, 5, 9)
+				r.readBy(9, r.source())
+			}
 		},
 		"a new topic has copies of a file with fares": func(t *testing.T) {
 			r := begin(t)

@@ -17,7 +17,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
-	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -28,11 +27,16 @@ var errTwinTooOld = refusal.New(refusal.Conflict, "batches can't be listed until
 
 // twinMayHideBatches reports whether the twin was last heard at a version whose `twinsurge send` numbered files otherwise.
 // A list that lacked that program's batches would let today's store the same events again.
-func (g *Gateway) twinMayHideBatches() bool { return g.twinLastRanBelow(3) }
-
-func (g *Gateway) twinLastRanBelow(version format.Version) bool {
+func (g *Gateway) twinMayHideBatches() bool {
 	twin := g.peers.Placement(g.Region.Twin()).Plan
-	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < version })
+	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < 3 })
+}
+
+// twinAwaitsUpgrade reports whether the twin was last heard at version 4 or earlier. A region leaves that version
+// all at once, so one upgraded member is enough: a node that was down during the upgrade stays listed at its old version.
+func (g *Gateway) twinAwaitsUpgrade() bool {
+	twin := g.peers.Placement(g.Region.Twin()).Plan
+	return twin != nil && len(twin.Members) > 0 && !slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads >= 5 })
 }
 
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
@@ -51,7 +55,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	if err != nil {
 		return nil, err
 	}
-	found.TwinAwaitsUpgrade = new(g.twinLastRanBelow(5))
+	found.TwinAwaitsUpgrade = new(g.twinAwaitsUpgrade())
 	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
 }
 

@@ -8,7 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 )
 
 func TestOnlyTheWritesOfOldLibrariesAreRefused(t *testing.T) {
@@ -41,7 +43,7 @@ func TestOnlyTheWritesOfOldLibrariesAreRefused(t *testing.T) {
 			"a stub's list of events":    {send, sendOf(&apiv1.Batch{Source: "b", FirstSeq: 7, Events: []*apiv1.Event{listed}}), stub, false},
 			"an old library's GetRoutes": {"/twinsurge.v1.Surge/GetRoutes", "", stub, false},
 		} {
-			res := w.nodes[0][0].handle(http.MethodPost, c.path, c.body, append(c.headers, "Content-Type", "application/proto")...)
+			res := w.nodes[0][0].handle(http.MethodPost, c.path, c.body, append([]string{"Content-Type", "application/proto"}, c.headers...)...)
 			givesHeader := res.Code == http.StatusForbidden && strings.Contains(res.Body.String(), apiv1.ClusterHeader+": ours")
 			if c.refused && !givesHeader || !c.refused && res.Code != http.StatusOK {
 				t.Errorf("%s: got %d, %q", name, res.Code, res.Body)
@@ -49,6 +51,24 @@ func TestOnlyTheWritesOfOldLibrariesAreRefused(t *testing.T) {
 		}
 		if res := w.nodes[0][0].handle(http.MethodGet, express.Path, "", "Connection", "Upgrade", "Upgrade", "twinsurge-express"); res.Code != http.StatusForbidden {
 			t.Errorf("an old library's express connection gets %d", res.Code)
+		}
+	})
+}
+
+func TestANodeThatMissedTheUpgradeKeepsNoConnectorWaiting(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		w := newWorld(t)
+		for versions, want := range map[[3]format.Version]bool{{4, 4, 4}: true, {5, 4, 5}: false, {6, 6, 6}: false} {
+			twin := &plan.Plan{Version: 1, Shards: w.view[1].Shards, Ranges: w.view[1].Ranges}
+			for i, member := range w.view[1].Members {
+				member.Reads = versions[i]
+				twin.Members = append(twin.Members, member)
+			}
+			n := w.nodes[0][0]
+			n.SetView(&plan.View{Local: w.view[0], Twin: twin})
+			if got := n.twinAwaitsUpgrade(); got != want {
+				t.Errorf("a twin with the versions %v awaits its upgrade: %t", versions, got)
+			}
 		}
 	})
 }

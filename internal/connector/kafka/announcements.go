@@ -39,6 +39,19 @@ func (s *session) anyUnregistered(ctx context.Context, known []scheme) (bool, er
 	return slices.Contains(made, true), err
 }
 
+// vettedByVersion4 reports whether that version has lately sent records of the topic, in this group and under this scheme.
+// It made one of these claims with each poll that it sent. Unlike its offsets, they outlast a rewind.
+func (s *session) vettedByVersion4(ctx context.Context) (bool, error) {
+	reader := fmt.Sprintf("%q %q %q %q", s.life.stamp(), s.Topic, s.group, scheme{By: s.scheme.By, Events: s.scheme.Events})
+	made, err := stored.WhichMade(ctx, s.Cluster,
+		stored.Claim{Source: s.Prefix + "claims", Content: "vetted " + reader},
+		stored.Claim{Source: s.Prefix + "claims", Content: "vetted in a cut " + reader})
+	if client.ReasonOf(err) == client.Forbidden { // nor could that version check anything, under this token
+		return false, nil
+	}
+	return err == nil && slices.Contains(made, true), err
+}
+
 // refusedByVersion4 reports whether a record near where that version stopped is claimed under other identities.
 // It claimed the first record of every 10 s of event time, and the last before a pause.
 func (s *session) refusedByVersion4(ctx context.Context, partition int32, offset int64) (bool, error) {

@@ -46,28 +46,29 @@ const (
 	running            // by this one
 )
 
-// findStanding is for a topic whose stored scheme is this connector's. Version 4 stored that before its check, so only offsets show that it passed.
+// findStanding is for a topic whose stored scheme is this connector's. Version 4 stored that before its check,
+// and committed past dead letters without one, so only its claim shows that it passed.
 func (s *session) findStanding(ctx context.Context) error {
 	offsets, err := s.checkOffsets(ctx)
-	for partition, offset := range offsets {
-		switch stamp, _ := stampOf(offset); {
-		case !s.isOwn(stamp):
-		case stamp.Scheme != "":
+	if err != nil {
+		return err
+	}
+	for _, offset := range offsets {
+		if stamp, _ := stampOf(offset); s.isOwn(stamp) && stamp.Scheme != "" {
 			s.standing = resumed
-		case offset.At > s.starts[partition]:
-			s.standing = max(s.standing, inherited)
+			return nil
 		}
+	}
+	if vetted, err := s.vettedByVersion4(ctx); !vetted {
+		return err
 	}
 	for partition, offset := range offsets {
-		if s.standing != inherited {
-			break
-		} else if refused, err := s.refusedByVersion4(ctx, partition, offset.At); err != nil {
+		if refused, err := s.refusedByVersion4(ctx, partition, offset.At); refused || err != nil {
 			return err
-		} else if refused {
-			s.standing = unread
 		}
 	}
-	return err
+	s.standing = inherited
+	return nil
 }
 
 // namedScheme is a scheme with the name that its user knows it by: the mapping's identity.name, or "offsets".

@@ -203,6 +203,7 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 			UnfinishedBytes: survey.Unfinished}}
 	// A source that is a digest of the file can't be another file's. One that the user has named can.
 	u.neverReused = l.byFields() && l.Mapping.Identity.Vouches()
+	u.keepsClashes = l.byFields() && survey.twoContents
 	if err := stored.CheckUpgraded(ctx, c, u.result.Source, l.WithoutTwin); err != nil {
 		return u.result, err
 	}
@@ -249,6 +250,9 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	}
 	u.pending.Wait()
 	if err := l.resendOtherwise(ctx, u, survey); err != nil {
+		fail(err)
+	}
+	if err := l.excuseClashes(ctx, u, survey); err != nil {
 		fail(err)
 	}
 	maps.Copy(u.reused, survey.rivals)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // KeepNames sets the mapping under which the file's records have the identities that version 4 has given to it, or to any copies. It comes before Check.
@@ -96,6 +98,63 @@ func (l Load) resendOtherwise(ctx context.Context, u *upload, survey Survey) err
 		}
 	}
 	return nil
+}
+
+// excuseClashes withdraws the upload's clash if each batch clashed only with copies that are stored under the other reading.
+// resendOtherwise can't find those under an unchecked identity, where the cluster compares only whole batches.
+func (l Load) excuseClashes(ctx context.Context, u *upload, survey Survey) error {
+	if len(u.clashing) == 0 {
+		return nil
+	}
+	others := map[rival]event.Event{}
+	for _, r := range slices.Concat(u.clashing...) {
+		others[rival{r.Key(), r.Line}] = r.Event
+	}
+	l.Mapping = l.Mapping.WithOtherContents()
+	for e, err := range l.inFile(survey) {
+		if err != nil {
+			return err
+		}
+		e.Place = e.Seq
+		if _, clashed := others[rival{e.Key(), e.Line}]; clashed {
+			others[rival{e.Key(), e.Line}] = e.Event
+		}
+	}
+	for _, records := range u.clashing {
+		if excused, err := storedOtherwise(ctx, u.client, records, others); !excused {
+			return err
+		}
+	}
+	u.clash = nil
+	return nil
+}
+
+// storedOtherwise reports whether every stored batch within some consecutive records has their events
+// under one of the readings, and at least one has the others.
+func storedOtherwise(ctx context.Context, c *client.Client, records []Record, others map[rival]event.Event) (found bool, _ error) {
+	for first, page := range event.Pages(records[0].Place, records) {
+		listed, err := c.ListBatchesAt(ctx, records[0].Source, first, len(page))
+		if err != nil {
+			return false, err
+		}
+		for _, b := range listed.Batches {
+			if b.FirstSeq < first || b.FirstSeq-first+uint64(b.Count) > uint64(len(page)) {
+				continue
+			}
+			var ours, theirs []event.Event
+			for _, r := range page[b.FirstSeq-first:][:b.Count] {
+				ours, theirs = append(ours, r.Event), append(theirs, others[rival{r.Key(), r.Line}])
+			}
+			switch batch := (storedBatch{b.FirstSeq, b.Count, b.Digest}); {
+			case batch.holds(ours):
+			case batch.holds(theirs):
+				found = true
+			default:
+				return false, nil
+			}
+		}
+	}
+	return found, nil
 }
 
 // hasTwoContents reports whether the two readings make different events of some record.

@@ -21,13 +21,15 @@ type upload struct {
 	pending sync.WaitGroup
 	room    chan struct{} // holds one for each pending batch
 
-	neverReused bool
+	neverReused  bool
+	keepsClashes bool // for excuseClashes
 
-	mu      sync.Mutex
-	result  Result
-	refused []refusal
-	reused  map[rival]bool // not among those yet
-	clash   error          // a batch differs from what is stored, and the cluster can't say in which event
+	mu       sync.Mutex
+	result   Result
+	refused  []refusal
+	reused   map[rival]bool // not among those yet
+	clashing [][]Record     // the batches that clash is about, if keepsClashes
+	clash    error          // a batch differs from what is stored, and the cluster can't say in which event
 }
 
 func (u *upload) queue(ctx context.Context, records []Record) error {
@@ -100,6 +102,9 @@ func (u *upload) settle(records []Record, ack client.Ack, err error) {
 		u.reused[rival{records[0].Key(), first}] = true
 		return
 	case client.ReasonOf(err) == client.IdentityReused:
+		if u.keepsClashes {
+			u.clashing = append(u.clashing, records)
+		}
 		u.clash = &client.Error{Reason: client.IdentityReused,
 			Message: fmt.Sprintf("the source already sent other events, which stay, for some of lines %d to %d, as from another mapping or an earlier version of the file", first, last)}
 		return
