@@ -6,6 +6,7 @@
 package migrate
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -43,7 +44,22 @@ func Convert(disk vfs.FS, dir string) error {
 	if err := convertCheckpoints(disk, disk.PathJoin(dir, "checkpoints")); err != nil {
 		return fmt.Errorf("upgrading the checkpoints in %s, which takes room for a second copy of them; they are as they were: %w", dir, err)
 	}
+	if 0 < label.Version && label.Version < 5 {
+		if err := errors.Join(durable.Touch(disk, disk.PathJoin(dir, skippedVersion5)), durable.SyncDir(disk, dir)); err != nil {
+			return err
+		}
+	}
 	return Raise(disk, dir, format.Base)
+}
+
+// skippedVersion5 is the name of an empty file in a data directory.
+const skippedVersion5 = "skipped-version-5"
+
+// SkippedVersion5 reports whether a directory was upgraded straight from one of versions 2 to 4.
+// Version 1 stored no prices, so its directories are not marked.
+func SkippedVersion5(disk vfs.FS, dir string) bool {
+	_, err := disk.Stat(disk.PathJoin(dir, skippedVersion5))
+	return err == nil
 }
 
 // dropGatherers removes a role that only version 1 had. A plan's hash covers it, so the plan would seem damaged.

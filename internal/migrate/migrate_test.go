@@ -65,6 +65,9 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
 			converted[eastDir+"/owner.version-5"] = xxhash.Sum64(nil) // which every earlier release refuses
+			if name != "1-cut" {
+				converted[eastDir+"/"+skippedVersion5] = xxhash.Sum64(nil)
+			}
 			mayDiffer := func(path string, _ uint64) bool {
 				_, existed := old[path]
 				return (!existed || strings.HasSuffix(path, ".catalog")) && strings.Contains(path, "/checkpoints/") // a commit deletes outdated catalogs
@@ -168,6 +171,20 @@ func TestEachRepairIsRefusedUntilItHasEnded(t *testing.T) {
 		wantRefusal(t, disk, eastDir, c.words)
 		appendEntry(t, disk, c.ends)
 		must(t, Convert(disk, eastDir))
+	}
+}
+
+// Version 5 applied steps that version 4 passed over, so no directory that it has used may be marked.
+func TestOnlyADirectoryThatSkippedVersion5IsMarked(t *testing.T) {
+	for _, ranVersion5 := range []bool{false, true} {
+		disk := unpack(t, "4-cut")
+		if ranVersion5 {
+			must(t, Raise(disk, eastDir, 5))
+		}
+		must(t, Convert(disk, eastDir))
+		if marked := SkippedVersion5(disk, eastDir); marked == ranVersion5 {
+			t.Errorf("ran version 5: %v, and marked: %v", ranVersion5, marked)
+		}
 	}
 }
 

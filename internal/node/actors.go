@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/migrate"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
@@ -133,7 +134,11 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 		share.Bytes = int64(c.HistoryShare * float64(disk.TotalBytes))
 	}
 	spawn(c.Addr(actor.State, 0), func(env actor.Env) actor.Actor {
-		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: publisher.Loader(c.Cluster, c.Region, share, env.Logger()),
+		prices := publisher.Loader(c.Cluster, c.Region, share, env.Logger())
+		if migrate.SkippedVersion5(c.FS, c.Dir) {
+			prices = publisher.AfterVersion4(prices)
+		}
+		a.State = replica.New(env, replica.Config{Cluster: c.Cluster, Prices: prices,
 			Rules: rules, Memory: c.Memory, FreeDisk: c.freeDisk, Busy: c.Busy, Loaders: c.Loaders, ColdLoad: c.ColdLoad,
 			MaxUnsaved: c.MaxUnsaved, Cores: c.Cores, Background: c.Background, Yield: c.Yield})
 		return a.State

@@ -1,6 +1,6 @@
 # PRICE-18: Smoothing that begins beside a range that is down leaves cells partial
 
-**Open.** It is fixed for a range that is down in one region, while the link is up. A policy that begins smoothing is otherwise refused. It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer was wrong: the watermark said how late it was.
+**Fixed, but for a stated limit.** It is fixed for a range that is down in one region, while the link is up. A policy that begins smoothing is otherwise refused. It is what the fix of [PRICE-7](PRICE-7-smoothing-makes-prices-partial.md) left. No answer was wrong: the watermark said how late it was.
 
 **How it shows.** A range has no holder for over 3 s just as a policy first smooths the cells beside its own, as when both its replicas are down. Those cells keep their old rule and are partial until it has one, though their own range is sound.
 A holder that had started since used to refuse them, which ended with [PRICE-17](PRICE-17-no-drop-without-a-rule.md).
@@ -38,6 +38,9 @@ A range that hears one keeps it beside its own rings, and uses it only while the
 
 **The refusal.** Before a node stores a policy that may smooth a new cell, it asks every range's holder, in either region. If one is silent for 3 s, the policy is `unavailable`. That costs a round of calls for such a policy, and none can be put while a range is down. `TestSmoothingDoesNotBeginWhileARangeIsDown` in test shows it.
 
-**What is left** is a range that goes down in the second after that check, or is down in the other region when the policy gets there, and a cut follows at once. `TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins` is marked. To announce always would close it, at the cost above, so it is a choice and no limit of the design.
+**The limit** is a range that goes down in both regions in the second after that check, or is down in the other region when the policy gets there, and a cut follows at once.
+A second reading checked the argument above. It holds once a policy has its commit time, but it doesn't show that no design could do better. To announce always would close the case, at the cost above. So might a policy that gets its commit time only after every range of both regions has announced, which was not built.
+Neither was chosen, since no answer is wrong: the cell keeps its earlier rule, names that policy, obeys caps, and has a watermark before the new policy's commit time. Only freshness is lost, and only while every replica of a range is down.
+`TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo` checks the rule, the policy and the watermark, and `TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput` the caps. A marked test that asked for a fresh price in this case was removed.
 
 **Tests.** `TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins` and `TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown` in the simulator. The four tests of a cell that waits now take the range down in both regions.

@@ -46,7 +46,7 @@ The planted relay was no longer caught: its script now lost the lease to the sta
 ## Leads that nobody has tried
 
 - **Seen once:** two of the west's three later disks returned after a restore. The restored east refused events, and status advised rebuilding it, which might drop what it had taken since. It is now [LOG-2251](../bugs/LOG-2251-later-disks-bring-added-logs-back.md).
-- Seen once: a partial watermark fell by 10.9 s, as clocks that were 60 s slow were put right after the twin's resume.
+- Seen once: a partial watermark fell by 10.9 s, as clocks that were 60 s slow were put right after the twin's resume. It is [a dormant log's watermark](a-watermark-that-fell.md).
 - An added log may never open if its twin paired with a founding that is then lost.
 - `zone move` from a region whose logs ran ahead may hang, as a takeover did (ORD-701).
 - A trial that kept listing the directories of set-aside files made `TestAnOperatorCanAcceptStrayedCopies` end with no node that could read. It may only have moved the schedule onto a bug.

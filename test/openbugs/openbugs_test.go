@@ -19,7 +19,7 @@ import (
 const promiseHolds, bugShows = 0, 1
 
 // races are the bugs that show only in some runs. BenchmarkRaces runs their scripts.
-var races = []string{"ORD-1953", "PRICE-101", "REC-33"}
+var races = []string{"ORD-1953", "REC-33"}
 
 func TestOpenBugs(t *testing.T) {
 	for id, script := range scripts(t) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
@@ -32,21 +31,6 @@ func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r 
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
-}
-
-// As TestACellBesideARangeThatIsDownStaysFreshAsSmoothingBegins, but the twin has no targets to lend.
-func TestACellBesideARangeThatIsDownInBothRegionsStaysFreshAsSmoothingBegins(t *testing.T) {
-	showBug(t, "PRICE-18", "ms old, or refused", calmRegions(7, 32), func(r *run, east, _ *region) {
-		cells, release := east.holdStill()
-		defer release()
-		cell, _, mend := east.withARangeDownInBothRegions(cells)
-		defer mend()
-		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.5)}))
-		r.pass(5 * time.Second)
-		if oldest := east.oldestPrice(cell, time.Second); oldest >= timing.Partial {
-			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
-		}
-	})
 }
 
 func TestAMovingPriceStaysFreshThoughEveryDiskIsSlow(t *testing.T) {

@@ -40,6 +40,8 @@ type Step struct {
 	Carried Quotes
 	// Reaffirmed has the quotes in force of cells that were Contradicted. They change no price, and are for the history alone.
 	Reaffirmed Quotes
+
+	markedLong bool // see MayHaveBeenPassedOver
 }
 
 // Dated is a quote with the term that its zone had, and its receipt.
@@ -88,7 +90,8 @@ func (s *Step) Describe(q *Dated, p *Publication) {
 // Body returns the step as the log holds it. It is shortest if the quotes are in order of cell.
 func (s *Step) Body() []byte {
 	pb := &boardpb.Step{Node: s.Node, WatermarkMs: int64(s.Watermark), Whole: s.Whole, Afresh: s.Afresh, PolicyVersion: s.Policy, PolicyWatermarkMs: int64(s.PolicyWatermark),
-		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed)}
+		Published: packList(s.Published), Restated: packList(s.Restated), Carried: packList(s.Carried), Reaffirmed: packList(s.Reaffirmed),
+		LongReceipts: s.hasLongReceipt()}
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
@@ -131,7 +134,7 @@ func (s *Step) Parse(in *leasepb.Step) error {
 	}
 	*s = Step{Region: event.Region(in.Region), Node: s.Node, Term: in.Term, Commit: event.Millis(in.CommitMs),
 		Watermark: event.Millis(pb.WatermarkMs), Whole: pb.Whole, Afresh: pb.Afresh, Published: s.Published[:0],
-		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs)}
+		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs), markedLong: pb.LongReceipts}
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
 	}
@@ -144,6 +147,23 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		}
 	}
 	return err
+}
+
+// MayHaveBeenPassedOver reports whether a parsed step has a receipt that was too long for version 4
+// to read, and was written before version 6. Version 4 committed such steps and never applied them.
+// Version 5 wrote the same bytes and did apply them, so the caller must know which of the two ran.
+func (s *Step) MayHaveBeenPassedOver() bool { return !s.markedLong && s.hasLongReceipt() }
+
+func (s *Step) hasLongReceipt() bool {
+	const longestOfVersion4 = 240
+	for _, list := range [...]Quotes{s.Published, s.Restated, s.Carried, s.Reaffirmed} {
+		for i := range list {
+			if len(list[i].Receipt) > longestOfVersion4 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Quoteless reports whether a step in the log is sound, and holds no quote of any kind.

@@ -43,6 +43,19 @@ func Loader(cluster *settings.Cluster, region event.Region, share *history.Share
 	}
 }
 
+// AfterVersion4 adapts a Loader for a node that was upgraded from version 4 or earlier without
+// running version 5. It passes over the steps that version 4 did. No read was given those, and a
+// replica whose checkpoint is later than such a step can't get it back.
+func AfterVersion4(load replica.LoadPrices) replica.LoadPrices {
+	return func(pieces []window.Piece, disk window.Disk) (replica.Prices, error) {
+		prices, err := load(pieces, disk)
+		if err == nil {
+			prices.(*priced).skippedVersion5 = true
+		}
+		return prices, err
+	}
+}
+
 // restore reads a snapshot, and if a heading follows it, the steps between them and then that.
 func (r *priced) restore(boards []window.Piece, disk window.Disk) error {
 	for i, piece := range boards {

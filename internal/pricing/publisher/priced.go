@@ -29,6 +29,8 @@ type priced struct {
 	region      event.Region
 	partitioner event.Partitioner
 	logger      *slog.Logger
+	// skippedVersion5 is set by AfterVersion4.
+	skippedVersion5 bool
 
 	load   uint64 // its name in bids; zero until the first tick
 	late   lateness
@@ -129,6 +131,9 @@ func (r *priced) Apply(step *leasepb.Step) {
 	defer spareSteps.Put(parsed)
 	if err := parsed.Parse(step); err != nil {
 		r.noteUnreadable(step, err)
+		return
+	}
+	if r.skippedVersion5 && parsed.MayHaveBeenPassedOver() {
 		return
 	}
 	r.noteOverride(parsed)

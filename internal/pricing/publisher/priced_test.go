@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/policy/formula"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
+	"github.com/twinsurge/twinsurge/internal/pricing/board/boardpb"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -165,5 +166,40 @@ func TestAHolderDeclaresAPolicyOnlyUntilThatIsCommitted(t *testing.T) {
 	r.Apply(&leasepb.Step{CommitMs: 1000, Body: new(board.Step).Body(), Notices: feed.Complete(0, 7).Append(nil)})
 	if _, after := r.mustDeclare(0); !before || after {
 		t.Errorf("it must before: %v, and after: %v", before, after)
+	}
+}
+
+// PRICE-101. Replicas whose checkpoints are past a step that version 4 couldn't read lack it for good.
+func TestAStepThatVersion4PassedOverIsNeverApplied(t *testing.T) {
+	for name, test := range map[string]struct {
+		afterVersion4, marked bool
+		receiptBytes          int
+		applied               bool
+	}{
+		"version 4's long step":  {true, false, 241, false},
+		"version 4's short step": {true, false, 240, true},
+		"version 5's long step":  {false, false, 241, true},
+		"today's long step":      {true, true, 241, true},
+	} {
+		r := loadEastern(t, nil, nil)
+		if test.afterVersion4 {
+			loaded, err := AfterVersion4(Loader(r.cluster, event.East, new(history.Share), slog.Default()))(nil, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r = loaded.(*priced)
+		}
+		q := r.nextQuote(nthCell(0), 12, 1000)
+		q.Receipt = rule.Receipt(strings.Repeat("\x00", test.receiptBytes))
+		stored := new(boardpb.Step)
+		if err := stored.UnmarshalVTUnsafe((&board.Step{Published: board.Quotes{q}}).Body()); err != nil {
+			t.Fatal(err)
+		}
+		stored.LongReceipts = stored.LongReceipts && test.marked
+		body, _ := stored.MarshalVT()
+		r.Apply(&leasepb.Step{CommitMs: 900, Body: body})
+		if applied := r.Quote(q.Cell).Version == q.Version; applied != test.applied {
+			t.Errorf("%s: applied is %v", name, applied)
+		}
 	}
 }

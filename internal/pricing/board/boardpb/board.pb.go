@@ -47,7 +47,9 @@ type Step struct {
 	// only the earliest: each is raised to the first tick after this.
 	DatedAfterMs int64 `protobuf:"varint,11,opt,name=dated_after_ms,json=datedAfterMs,proto3" json:"dated_after_ms,omitempty"`
 	// See board.Step.Whole.
-	Whole         bool `protobuf:"varint,12,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,12,opt,name=whole,proto3" json:"whole,omitempty"`
+	// From cluster version 6, set if a receipt has over 240 bytes. See board.Step.MayHaveBeenPassedOver.
+	LongReceipts  bool `protobuf:"varint,13,opt,name=long_receipts,json=longReceipts,proto3" json:"long_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Step) GetDatedAfterMs() int64 {
 func (x *Step) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Step) GetLongReceipts() bool {
+	if x != nil {
+		return x.LongReceipts
 	}
 	return false
 }
@@ -537,7 +546,7 @@ var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xee\x03\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\x93\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -553,7 +562,8 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	" \x03(\v2\x17.twinsurge.board.QuotesR\n" +
 	"reaffirmed\x12$\n" +
 	"\x0edated_after_ms\x18\v \x01(\x03R\fdatedAfterMs\x12\x14\n" +
-	"\x05whole\x18\f \x01(\bR\x05whole\"\xf1\x01\n" +
+	"\x05whole\x18\f \x01(\bR\x05whole\x12#\n" +
+	"\rlong_receipts\x18\r \x01(\bR\flongReceipts\"\xf1\x01\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
