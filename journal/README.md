@@ -5,6 +5,12 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 
 | | the question |
 |---|---|
+| **Version 6** | |
+| [policy-set](policy-set.md) | What `policy set` may change |
+| [everyday-faults](everyday-faults.md) | Stalled logs, bad certificates, planned stops, proxies and the console |
+| [repeated-records](repeated-records.md) | How `send` finds that a changed file has records which were sent |
+| [old-programs](old-programs.md) | How nodes tell programs before version 5 from other senders, and where their stored names end |
+| [a-watermark-that-fell](runs/a-watermark-that-fell.md) | Why a watermark once fell by 10.9 s |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
