@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,8 +33,8 @@ func TestVersion4WorksBesideThisOne(t *testing.T) {
 	t.Parallel()
 	old := buildCommit(t, "263c8dce")
 	together(t, map[string]func(*testing.T){
-		"its region is given the upgraded one's cursor": func(t *testing.T) {
-			bug, c := known.Bug(t, "OP-902"), startUpgradable(t, old)
+		"its region takes the cursor that the other gave before its upgrade": func(t *testing.T) {
+			c := startUpgradable(t, old)
 			c.gather(pricedCells[0], "RIDE_REQUEST", 100)
 			// cursor returns where a region's scan of the surge goes on.
 			cursor := func(region string) (path string) {
@@ -61,15 +60,6 @@ func TestVersion4WorksBesideThisOne(t *testing.T) {
 				return execute("", "region", "resume", east, "--latest-disks", "--yes", "--addr", c.any(east)).err
 			})
 			eventually(t, "the west takes version 4's cursor", func() error { return get(c.any(west)+before, new(any)) })
-			after := cursor(east)
-			eventually(t, "the west answers this version's", func() error {
-				err := get(c.any(west)+after, new(any))
-				if err != nil && strings.Contains(err.Error(), "give that of an earlier page") {
-					bug.Errorf("%v", err)
-					return nil
-				}
-				return err
-			})
 		},
 	})
 }

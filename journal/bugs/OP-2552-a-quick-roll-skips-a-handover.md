@@ -16,6 +16,7 @@ A stopping etcd leader now hands over to the member that it has been connected t
 | Only the wait for a planner | 104 | | 2 |
 | 9e3ba8e0 | 116 | 114 | 14 |
 | Only the wait for the vote | 104 | 0 | 0 |
+| The whole fix, with `--stop-delay 0s` | 51 | 0 | 0 |
 
 | option | why not |
 |---|---|

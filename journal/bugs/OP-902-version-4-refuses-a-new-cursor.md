@@ -8,4 +8,4 @@
 
 **Why it stays.** Version 4 parses every field as a number that it uses, so nothing can ride along. To leave the parts out during an upgrade would trade this refusal for silent misses: those of PRICE-102 and REC-15. A page that ends within a step has no such cursor at all.
 
-**Test.** `TestVersion4WorksBesideThisOne` in test.
+**Test.** [Its script](../../test/openbugs/upgrades/OP-902-version-4-refuses-a-new-cursor). `TestVersion4WorksBesideThisOne` in test checks that a cursor from before the upgrade still works.
