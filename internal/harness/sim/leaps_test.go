@@ -58,8 +58,33 @@ func TestNoWindowEndsInTheFutureAfterAllClocksLeap(t *testing.T) {
 	scenario(t, 2, func(s *shape) { idleRegions(s); s.cluster.Shards = 2 }, readAfterALeap(90*time.Second, timing.LeapHold+30*time.Second))
 }
 
-func TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt(t *testing.T) {
-	showBug(t, "LOG-5", "in the future", idleRegions, readAfterALeap(4*time.Second, 8*time.Minute))
+// LOG-5. The doubt once ended after 60 times the leap, and sooner if a replica's uptime ran fast.
+func TestNoWindowEndsInTheFutureForAsLongAsEventsDisputeALeap(t *testing.T) {
+	scenario(t, 2, idleRegions, readAfterALeap(4*time.Second, 8*time.Minute))
+}
+
+// Without an event, a leap of every clock looks just like an outage. The guarantees therefore
+// assume that an event of the right time comes within timing.LeapHold.
+func TestWithoutEventsALeapOfEveryClockIsBelievedOnlyAfterTheHold(t *testing.T) {
+	scenario(t, 1, idleRegions, func(r *run, east, _ *region) {
+		const leap = 90 * time.Second
+		r.pass(15 * time.Second)
+		began := r.Elapsed()
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(leap)
+			defer g.moveClocks(-leap)
+		}
+		r.forbidFutureWatermarksFor(began + timing.LeapHold - 10*time.Second - r.Elapsed())
+		if r.pass(30 * time.Second); east.ownWatermark() <= r.Now()+timing.Partial {
+			r.fail(errors.New("the clocks are still not believed, so an idle cluster would stay partial after an outage"))
+		}
+	})
+}
+
+func (r *run) forbidFutureWatermarksFor(while time.Duration) {
+	for end := r.Elapsed() + while; r.Elapsed() < end; r.pass(time.Second) {
+		r.forbidWatermarksPast(r.Now() + timing.Partial)
+	}
 }
 
 func TestAnIdleClusterHasWholeWindowsAgainAfterAnOutage(t *testing.T) {
@@ -169,6 +194,24 @@ func TestNoNewLeaderOrLogEndsTheDoubtOfALeap(t *testing.T) {
 	}
 }
 
+// In a cut, the twin can't tell the next leader of the event.
+func TestADisputeOutlivesTheLeaderThatHeardIt(t *testing.T) {
+	scenario(t, 3, idleRegions, func(r *run, east, _ *region) {
+		const leap = 90 * time.Second
+		r.pass(15 * time.Second)
+		for _, g := range r.regions {
+			g.restartWithClocksMoved(leap)
+			defer g.moveClocks(-leap)
+		}
+		r.pass(timing.LeapHold - 15*time.Second)
+		defer cutRegions(east, 0)()
+		east.disputeAndLoseTheLeader()
+		if r.pass(30 * time.Second); east.ownWatermark() > r.Now()+timing.Partial {
+			r.fail(errors.New("the east vouches for a window that ends in the future"))
+		}
+	})
+}
+
 func TestNoNewLeaderOrLogProlongsTheHoldOfAnIdleCluster(t *testing.T) {
 	for name, c := range map[string]struct {
 		after  time.Duration
@@ -237,4 +280,23 @@ func (g *region) killInTurn() {
 		n.start()
 		g.run.pass(5 * time.Second)
 	}
+}
+
+// disputeAndLoseTheLeader has log 0 acknowledge an event of the right time. The leader's knocks
+// are sent only on its ticks, so it dies before it has told anyone.
+func (g *region) disputeAndLoseTheLeader() {
+	r := g.run
+	r.await(func() error {
+		lost := g.leader()
+		if lost == nil {
+			return errors.New("no leader")
+		}
+		if err := lost.offerEvent(0, event.Event{Time: r.Now(), Cell: r.clients.cells[0], Kind: event.DriverBusy}); err != nil {
+			return err
+		}
+		lost.Kill()
+		r.pass(timing.Stuck)
+		lost.start()
+		return nil
+	})
 }

@@ -66,6 +66,7 @@ type State struct {
 	takeover         zone.Term
 	youngest         event.Millis
 	leapt            event.Millis
+	disputedAt       event.Millis
 	overdueAt        event.Millis // see forgetIdentities
 	dedupeBlock      int
 	shelf            *dedupe.Shelf
@@ -123,6 +124,14 @@ func (l *State) Pricing() bool { return l.pricing }
 
 // Leap returns the unconfirmed leap of commit time that the last entry carries, or nil.
 func (l *State) Leap() *leasepb.Leap { return l.leap }
+
+// Disputes reports whether a span is nearer to what a commit time would be without a leap than to that time itself.
+func Disputes(s *event.Span, leap *leasepb.Leap, commit event.Millis) bool {
+	return s.Latest <= commit-event.Millis(leap.ByMs/2)
+}
+
+// DisputedAt returns the commit time of the last entry, of those that this process has applied, whose events disputed its leap.
+func (l *State) DisputedAt() event.Millis { return l.disputedAt }
 
 // Accepted counts this region's events that this process has applied.
 func (l *State) Accepted() uint64 { return l.accepted }
@@ -216,6 +225,9 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if err := EachSpan(e.Accepted, func(s *event.Span) error {
 		if !IsReservation(s) {
 			l.accepted += uint64(s.Count)
+			if e.Leap != nil && Disputes(s, e.Leap, l.closed) {
+				l.disputedAt = l.closed
+			}
 		}
 		return nil
 	}); err != nil {

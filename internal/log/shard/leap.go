@@ -24,6 +24,7 @@ type shownTime struct {
 	askedAt time.Duration
 	heldFor time.Duration // counted by ticks, so that a freeze doesn't use it up
 
+	unseen    shortfall
 	inherited *leasepb.Leap // another log's leap in doubt, until this one's entries carry it
 }
 

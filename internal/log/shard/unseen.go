@@ -10,8 +10,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// doubtedFor is for how many times its own length a leap stays in doubt at most. Senders that are
-// always later than half of the leap would never confirm it, and look just like senders that contradict it.
+// doubtedFor is for how many times its own length a leap stays in doubt after the last event that
+// disputed it. Nothing would ever confirm a true outage to an idle cluster.
 const doubtedFor = 60
 
 // unseenTime tracks commit time that no running clock has seen pass. A log that follows such a leap has either been
@@ -56,7 +56,15 @@ func (u *unseenTime) advance(last, commit event.Millis, now time.Duration) {
 		u.countedFrom = now
 		u.full = true
 	}
-	if u.full && u.lead[0]+u.lead[1] > 0 || int64(commit)-u.leap.GetToMs() >= doubtedFor*u.leap.GetByMs() {
+	if u.full && u.lead[0]+u.lead[1] > 0 {
+		u.leap = nil
+	}
+}
+
+// lapse ends a doubt that no event has disputed for long. Senders that are always later than half of
+// the leap look just like senders that contradict it, so they keep it in doubt until timely ones come.
+func (u *unseenTime) lapse(d *disputes, commit event.Millis) {
+	if u.leap != nil && !d.missed(u) && !d.hold(u.leap, commit) && d.quietFor(u.leap, commit) >= doubtedFor*event.Millis(u.leap.ByMs) {
 		u.leap = nil
 	}
 }
@@ -66,11 +74,10 @@ func (u *unseenTime) hearEvents(spans []event.Span, now time.Duration) (disputed
 	if u.leap == nil {
 		return 0
 	}
-	halfway := u.offset + millis(now) - event.Millis(u.leap.ByMs/2)
 	for i := range spans {
 		switch s := &spans[i]; {
 		case ledger.IsReservation(s):
-		case s.Latest > halfway:
+		case !ledger.Disputes(s, u.leap, u.offset+millis(now)):
 			u.lead[0] += int(s.Count)
 		default:
 			u.lead[0] -= int(s.Count)
@@ -101,6 +108,7 @@ func (l *leader) noteLeap(p *proposal, now time.Duration) {
 	}
 	l.unseen.hearReplica(l.seenTime(), now)
 	l.inferDisputes(event.Millis(p.Closed), now)
+	l.unseen.lapse(&l.disputes, event.Millis(p.Closed))
 	if l.unseen.leap != nil && l.OneClock != nil && l.OneClock() {
 		l.unseen.leap = nil
 		p.LeapTrusted = true
@@ -116,14 +124,31 @@ func (s *Shard) seenTime() event.Millis { return s.shown.seen + millis(s.env.Upt
 // keepSeenTime doesn't follow a log that falls behind, so that its catching up is no leap. The clock keeps a fast Uptime from adding up.
 func (s *Shard) keepSeenTime() {
 	seen := min(s.seenTime(), s.env.Now())
-	if s.ledger.Leap() != nil {
+	if leap := s.ledger.Leap(); leap != nil {
+		seen = s.shown.unseen.keepBehind(seen, s.env.Now(), leap)
 		s.shown.inherited = nil
+		s.recallDispute(leap)
 	} else if s.shown.inherited == nil && !s.leapInDoubt() {
 		seen = max(seen, s.ledger.Closed())
 	}
 	uptime := millis(s.env.Uptime())
 	s.shown.seen = seen - uptime
 	s.shown.reached = min(max(s.shown.reached+uptime, s.ledger.Closed()), s.env.Now()) - uptime
+}
+
+// shortfall is how far a replica's seenTime was behind its clock when it learned of a leap.
+type shortfall struct {
+	by     event.Millis
+	leapTo int64
+}
+
+// keepBehind returns seen, less what a fast Uptime has gained on the clock. Otherwise that gain would
+// in the end confirm a short leap. A sudden gain is kept, since it is a clock that has been put right.
+func (f *shortfall) keepBehind(seen, clock event.Millis, leap *leasepb.Leap) event.Millis {
+	if behind := clock - seen; f.leapTo != leap.ToMs || f.by-behind > timing.Partial/2 {
+		*f = shortfall{behind, leap.ToMs}
+	}
+	return min(seen, clock-f.by)
 }
 
 // leapInDoubt reports whether this replica leads a log that has followed a leap which nothing has confirmed.
