@@ -15,6 +15,7 @@ import (
 
 const giveUpRisk = `This has %[1]s stop keeping its logs for %[2]s, which it has taken over, so that they don't fill its disks.
 When %[2]s returns, it hands over the events that it had not passed on, and must then be rebuilt.
+If %[2]s is only cut off and goes on taking events, some of those may also need 'twinsurge region take-back'.
 
 Until then, whatever %[1]s has taken since is only in its own checkpoints.
 Never give up both regions: neither could then get the other's events.

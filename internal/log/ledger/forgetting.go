@@ -20,9 +20,10 @@ func (l *Ledger) beyond(commit event.Millis) event.Millis {
 }
 
 // forgetIdentities drops those behind the Horizon. An event that is taken back may be behind it from the start,
-// and the twin may take a copy at the same time. So nothing is forgotten until the twin has seen the last such entry.
+// and the twin may take a copy at the same time. So nothing is forgotten until the twin has seen the last such entry,
+// or is no longer waited for.
 func (l *Ledger) forgetIdentities() {
-	if l.overdueAt <= l.twinSaw {
+	if l.overdueAt <= max(l.twinSaw, event.Millis(l.pairing.GetAloneThrough())) {
 		l.dedupe.Forget(l.Horizon(l.cluster), Spared(l.pairing)...)
 		l.dedupe.BoundSpent(l.timesOfGaps)
 	}

@@ -41,6 +41,10 @@ func (f *frontier) TwinGivenUp() bool {
 	return f.pairing.GetTwinGivenUpAt() > max(int64(f.twinSaw), f.pairing.GetTwinRebuiltAt())
 }
 
+// Alone reports whether the log forgets identities without waiting for a twin that was given up.
+// It can then merge nothing more of that twin's log, except as a tail.
+func (f *frontier) Alone() bool { return f.pairing.GetAloneThrough() > f.pairing.GetTwinRebuiltAt() }
+
 // KeptAfter returns the commit time after which the entries are kept for the twin.
 func (f *frontier) KeptAfter() event.Millis {
 	if f.TwinGivenUp() {
@@ -122,9 +126,9 @@ func (f *frontier) advance(e *shardpb.Entry) {
 func (f *frontier) LevelWithTwin() bool { return f.closed-f.twinClosed < timing.Backlog }
 
 // Horizon is the event time before which identities are not needed: neither region
-// can accept an equal event any more, and all that the twin did accept is merged.
+// can accept an equal event any more, and all that the twin did accept is merged, unless it was given up.
 func (f *frontier) Horizon(cluster *settings.Cluster) event.Millis {
-	return min(f.closed, f.twinClosed) - Millis(cluster.MaxAge) - 2*AgeSlack
+	return max(min(f.closed, f.twinClosed), event.Millis(f.pairing.GetAloneThrough())) - Millis(cluster.MaxAge) - 2*AgeSlack
 }
 
 // StartsOver reports whether an entry ends the incarnation that f is in.
@@ -175,6 +179,9 @@ func (f *frontier) Integrity() feed.Integrity {
 func Spared(p *shardpb.Pairing) (stretches []dedupe.Stretch) {
 	for _, s := range p.GetSpared() {
 		stretches = append(stretches, dedupe.Stretch{From: event.Millis(s.GetFrom()), Through: event.Millis(s.GetThrough())})
+	}
+	if s := p.GetTwinTail(); s != nil {
+		stretches = append(stretches, dedupe.Stretch{From: event.Millis(s.From), Through: event.Millis(s.Through)})
 	}
 	return stretches
 }

@@ -72,6 +72,9 @@ func (s *Stage) Greeting(received event.Millis, last ledger.Latest) *shardpb.Gre
 		if trimmed := int64(s.History.Extent().Trimmed); trimmed > s.Applied.Pairing().GetShadowFrom() {
 			life.Trimmed = trimmed
 		}
+		if s.Applied.Alone() { // the twin must fail its test, even if this replica still has the entries
+			life.Trimmed = max(life.Trimmed, s.Applied.Pairing().AloneThrough)
+		}
 	}
 	return g
 }

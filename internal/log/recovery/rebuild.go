@@ -60,6 +60,7 @@ func (s *Stage) Adopt(e *shardpb.Entry, in Inputs) {
 	p.TwinForgot = shardpb.Loss_LOSS_NONE
 	p.LeftOut = 0
 	p.SalvagedThrough = 0
+	p.TwinTail = nil
 	e.Pairing = p
 	e.Verdict = new(digestpb.Verdict)
 	s.life.Survive(s.facts(in))

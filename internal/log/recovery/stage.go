@@ -91,7 +91,7 @@ func NewStage(view *ledger.View, origin Origin, elections ledger.Elections) *Sta
 func (s *Stage) Dormant() bool { return !s.life.Serves(s.Tip.Recovery()) }
 
 // Exchanging reports whether the twins may ship entries to each other.
-func (s *Stage) Exchanging() bool { return s.life.Exchanges(s.Applied.Recovery()) }
+func (s *Stage) Exchanging() bool { return !s.Tip.Alone() && s.life.Exchanges(s.Applied.Recovery()) }
 
 func (s *Stage) twinRefused() bool { return s.life.Twin().GetStage() == Refused }
 
@@ -147,7 +147,8 @@ func (s *Stage) AdvanceUntimed(in Inputs) bool {
 }
 
 // Record puts in an entry what has been found out about either log. It comes after the entry's admissions and orders.
-func (s *Stage) Record(e *shardpb.Entry, elections ledger.Elections) {
+// received is as in Inputs.
+func (s *Stage) Record(e *shardpb.Entry, elections ledger.Elections, received event.Millis) {
 	s.recordFindings(e, elections)
 	s.recordIntegrity(e) // these three act on what recordFindings has changed
 	s.recordDormancy(e)
@@ -155,6 +156,7 @@ func (s *Stage) Record(e *shardpb.Entry, elections ledger.Elections) {
 	s.recordReplayed(e)
 	s.recordLeftOut(e)
 	s.recordNames()
+	s.goOnAlone(e, received)
 }
 
 // editPairing returns the entry's own copy of the pairing.

@@ -34,7 +34,7 @@ func (l *leader) greet(twin *leader) bool { return twin.Hear("a", l.Greeting(0, 
 
 func (l *leader) commit(t *testing.T, elections ledger.Elections) *shardpb.Entry {
 	e := l.log.Next()
-	l.Record(e, elections)
+	l.Record(e, elections, 0)
 	l.Seal(e)
 	l.log.Append(t, e)
 	return e

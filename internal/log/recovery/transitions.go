@@ -31,6 +31,8 @@ func brokenRule(was *shardpb.Pairing, e *shardpb.Entry) string {
 		return "a count of logs falls"
 	case len(is.GivenUp) < len(was.GivenUp):
 		return "commit times that were given up are forgotten"
+	case is.AloneThrough < was.AloneThrough:
+		return "the horizon of identities goes back"
 	case adopts: // which settles all that was known of the two logs' losses
 	case !pairing && is.TwinIncarnation != was.TwinIncarnation, is.TwinRebuiltAt != was.TwinRebuiltAt:
 		return "the twin changes without a rebuild"

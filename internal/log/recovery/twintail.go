@@ -41,8 +41,9 @@ func (s *Stage) TakeTail(from actor.Addr, shipment *shardpb.Shipment, received e
 	if shipment.Greeting.GetSettings() != s.settings || !related || s.incoming != nil || !ledger.WellFormed(shipment) || early {
 		return nil, false
 	}
-	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest.
-	ours := &memory{oldest: received - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing()), settings: s.Cluster.Current()}
+	// Whatever the twin acknowledged since its recorded life was last heard is younger than oldest, unless it was given up.
+	awaited := max(received, event.Millis(s.Tip.Pairing().GetAloneThrough()))
+	ours := &memory{oldest: awaited - ledger.Millis(s.Cluster.MaxAge) - 2*ledger.AgeSlack, spared: ledger.Spared(s.Tip.Pairing()), settings: s.Cluster.Current()}
 	ours.names = catalog.JoinNumbers(catalog.NumbersOf(ours.settings, 0, 0), s.names.ofLogZero)
 	ours.tailNames = shipment.Numbers
 	if s.awaitsNames(ours, shipment.Greeting.GetRecovery().GetLife()) {

@@ -60,7 +60,7 @@ func (l *leader) commit() {
 	l.ownership.DecideSupport(e, l.standing(), now)
 
 	// 5. What either log has lost, and what may be trimmed.
-	l.recovery.Record(e, l.elections())
+	l.recovery.Record(e, l.elections(), l.merger.Received())
 	if l.agreesWithTwin() {
 		l.shipper.RecordRelease(e)
 	}

@@ -1049,6 +1049,10 @@ type Pairing struct {
 	Floors []*feedpb.Floor `protobuf:"bytes,190,rep,name=floors,proto3" json:"floors,omitempty"`
 	// When an operator last gave the twin up. Nothing is kept for it until it has merged that far, or been rebuilt since.
 	TwinGivenUpAt int64 `protobuf:"varint,195,opt,name=twin_given_up_at,json=twinGivenUpAt,proto3" json:"twin_given_up_at,omitempty"`
+	// Identities expire as if the twin's log were merged to this commit time: see recovery/giveup.go. From cluster version 6.
+	AloneThrough int64 `protobuf:"varint,198,opt,name=alone_through,json=aloneThrough,proto3" json:"alone_through,omitempty"`
+	// Meanwhile, the times of the events that the twin may have held when it was given up. Their identities are kept.
+	TwinTail *Stretch `protobuf:"bytes,199,opt,name=twin_tail,json=twinTail,proto3" json:"twin_tail,omitempty"`
 	// The incarnation that started over to become this one, while it was the twin's partner; and the same of the twin. A restore leaves none.
 	Predecessor     uint64 `protobuf:"varint,196,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	TwinPredecessor uint64 `protobuf:"varint,197,opt,name=twin_predecessor,json=twinPredecessor,proto3" json:"twin_predecessor,omitempty"`
@@ -1280,6 +1284,20 @@ func (x *Pairing) GetTwinGivenUpAt() int64 {
 		return x.TwinGivenUpAt
 	}
 	return 0
+}
+
+func (x *Pairing) GetAloneThrough() int64 {
+	if x != nil {
+		return x.AloneThrough
+	}
+	return 0
+}
+
+func (x *Pairing) GetTwinTail() *Stretch {
+	if x != nil {
+		return x.TwinTail
+	}
+	return nil
 }
 
 func (x *Pairing) GetPredecessor() uint64 {
@@ -3760,8 +3778,7 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\fR\x05fresh\x12\x16\n" +
 	"\x06echoes\x18\x03 \x01(\fR\x06echoes\x12+\n" +
 	"\x05steps\x18\b \x03(\v2\x15.twinsurge.lease.StepR\x05steps\x12\"\n" +
-	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\xa9\n" +
-	"\n" +
+	"\fclashes_with\x18\x82\x01 \x01(\x03R\vclashesWith\"\x87\v\n" +
 	"\aPairing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10twin_incarnation\x18\x02 \x01(\x04R\x0ftwinIncarnation\x12,\n" +
@@ -3797,7 +3814,9 @@ const file_twinsurge_shard_shard_proto_rawDesc = "" +
 	"\vadded_after\x18\xbd\x01 \x01(\x03R\n" +
 	"addedAfter\x12.\n" +
 	"\x06floors\x18\xbe\x01 \x03(\v2\x15.twinsurge.feed.FloorR\x06floors\x12(\n" +
-	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAt\x12!\n" +
+	"\x10twin_given_up_at\x18\xc3\x01 \x01(\x03R\rtwinGivenUpAt\x12$\n" +
+	"\ralone_through\x18\xc6\x01 \x01(\x03R\faloneThrough\x126\n" +
+	"\ttwin_tail\x18\xc7\x01 \x01(\v2\x18.twinsurge.shard.StretchR\btwinTail\x12!\n" +
 	"\vpredecessor\x18\xc4\x01 \x01(\x04R\vpredecessor\x12*\n" +
 	"\x10twin_predecessor\x18\xc5\x01 \x01(\x04R\x0ftwinPredecessorJ\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 J\x04\b \x10!J\x04\b!\x10\"J\x04\b\"\x10#J\x04\b#\x10$J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)J\x04\b)\x10*J\x04\b*\x10+J\x04\b+\x10,J\x04\b2\x103J\x04\bP\x10QJ\x04\bQ\x10RJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\bT\x10UJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01\"7\n" +
 	"\aStretch\x12\x12\n" +
@@ -4121,59 +4140,60 @@ var file_twinsurge_shard_shard_proto_depIdxs = []int32{
 	13, // 20: twinsurge.shard.Pairing.spared:type_name -> twinsurge.shard.Stretch
 	13, // 21: twinsurge.shard.Pairing.given_up:type_name -> twinsurge.shard.Stretch
 	42, // 22: twinsurge.shard.Pairing.floors:type_name -> twinsurge.feed.Floor
-	12, // 23: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
-	43, // 24: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
-	44, // 25: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
-	45, // 26: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
-	46, // 27: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
-	47, // 28: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
-	9,  // 29: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
-	48, // 30: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
-	14, // 31: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
-	16, // 32: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
-	17, // 33: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
-	39, // 34: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
-	49, // 35: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
-	45, // 36: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
-	38, // 37: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
-	49, // 38: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
-	14, // 39: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
-	50, // 40: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
-	14, // 41: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
-	51, // 42: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
-	15, // 43: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
-	18, // 44: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
-	19, // 45: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
-	46, // 46: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
-	47, // 47: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
-	41, // 48: twinsurge.shard.Knock.leap:type_name -> twinsurge.lease.Leap
-	12, // 49: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
-	35, // 50: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
-	52, // 51: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
-	37, // 52: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
-	39, // 53: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
-	49, // 54: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
-	10, // 55: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
-	4,  // 56: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
-	41, // 57: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
-	5,  // 58: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
-	6,  // 59: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
-	26, // 60: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
-	26, // 61: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
-	25, // 62: twinsurge.shard.Order.take_back:type_name -> twinsurge.shard.TakeBack
-	53, // 63: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
-	54, // 64: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
-	55, // 65: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
-	12, // 66: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
-	45, // 67: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
-	31, // 68: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
-	39, // 69: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
-	25, // 70: twinsurge.shard.Handover.order:type_name -> twinsurge.shard.TakeBack
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	13, // 23: twinsurge.shard.Pairing.twin_tail:type_name -> twinsurge.shard.Stretch
+	12, // 24: twinsurge.shard.Greeting.pairing:type_name -> twinsurge.shard.Pairing
+	43, // 25: twinsurge.shard.Greeting.recovery:type_name -> twinsurge.recovery.Greeting
+	44, // 26: twinsurge.shard.Greeting.zones:type_name -> twinsurge.lease.Zones
+	45, // 27: twinsurge.shard.Greeting.numbers:type_name -> twinsurge.register.Numbers
+	46, // 28: twinsurge.shard.Greeting.ask:type_name -> twinsurge.witness.Ask
+	47, // 29: twinsurge.shard.Greeting.answer:type_name -> twinsurge.witness.Answer
+	9,  // 30: twinsurge.shard.Greeting.limits:type_name -> twinsurge.shard.Limits
+	48, // 31: twinsurge.shard.Greeting.terms:type_name -> twinsurge.lease.Terms
+	14, // 32: twinsurge.shard.Shipment.greeting:type_name -> twinsurge.shard.Greeting
+	16, // 33: twinsurge.shard.Shipment.entries:type_name -> twinsurge.shard.Shipped
+	17, // 34: twinsurge.shard.Shipment.seed:type_name -> twinsurge.shard.Seed
+	39, // 35: twinsurge.shard.Shipment.register:type_name -> twinsurge.register.Records
+	49, // 36: twinsurge.shard.Shipment.archived:type_name -> twinsurge.register.Archived
+	45, // 37: twinsurge.shard.Shipment.numbers:type_name -> twinsurge.register.Numbers
+	38, // 38: twinsurge.shard.Shipped.steps:type_name -> twinsurge.lease.Step
+	49, // 39: twinsurge.shard.Seed.archived:type_name -> twinsurge.register.Archived
+	14, // 40: twinsurge.shard.Receipt.greeting:type_name -> twinsurge.shard.Greeting
+	50, // 41: twinsurge.shard.Receipt.wanted:type_name -> twinsurge.register.Names
+	14, // 42: twinsurge.shard.Comparison.greeting:type_name -> twinsurge.shard.Greeting
+	51, // 43: twinsurge.shard.Comparison.samples:type_name -> twinsurge.digest.Samples
+	15, // 44: twinsurge.shard.Detour.shipment:type_name -> twinsurge.shard.Shipment
+	18, // 45: twinsurge.shard.Detour.receipt:type_name -> twinsurge.shard.Receipt
+	19, // 46: twinsurge.shard.Detour.comparison:type_name -> twinsurge.shard.Comparison
+	46, // 47: twinsurge.shard.Detour.check:type_name -> twinsurge.witness.Ask
+	47, // 48: twinsurge.shard.Detour.checked:type_name -> twinsurge.witness.Answer
+	41, // 49: twinsurge.shard.Knock.leap:type_name -> twinsurge.lease.Leap
+	12, // 50: twinsurge.shard.Ledger.pairing:type_name -> twinsurge.shard.Pairing
+	35, // 51: twinsurge.shard.Ledger.recovery:type_name -> twinsurge.recovery.State
+	52, // 52: twinsurge.shard.Ledger.ownership:type_name -> twinsurge.lease.Table
+	37, // 53: twinsurge.shard.Ledger.verdict:type_name -> twinsurge.digest.Verdict
+	39, // 54: twinsurge.shard.Ledger.register:type_name -> twinsurge.register.Records
+	49, // 55: twinsurge.shard.Ledger.archive:type_name -> twinsurge.register.Archived
+	10, // 56: twinsurge.shard.Ledger.holdings:type_name -> twinsurge.shard.Holdings
+	4,  // 57: twinsurge.shard.Ledger.cells_seen:type_name -> twinsurge.shard.CellsSeen
+	41, // 58: twinsurge.shard.Ledger.leap:type_name -> twinsurge.lease.Leap
+	5,  // 59: twinsurge.shard.Ledger.makers:type_name -> twinsurge.shard.Makers
+	6,  // 60: twinsurge.shard.Ledger.level_use:type_name -> twinsurge.shard.LevelUse
+	26, // 61: twinsurge.shard.Order.abandon:type_name -> twinsurge.shard.Abandonment
+	26, // 62: twinsurge.shard.Order.destroyed:type_name -> twinsurge.shard.Abandonment
+	25, // 63: twinsurge.shard.Order.take_back:type_name -> twinsurge.shard.TakeBack
+	53, // 64: twinsurge.shard.Order.register:type_name -> twinsurge.register.Request
+	54, // 65: twinsurge.shard.Order.guard:type_name -> twinsurge.guard.Guard
+	55, // 66: twinsurge.shard.Outcome.reply:type_name -> twinsurge.register.Reply
+	12, // 67: twinsurge.shard.Handover.pairing:type_name -> twinsurge.shard.Pairing
+	45, // 68: twinsurge.shard.Handover.numbers:type_name -> twinsurge.register.Numbers
+	31, // 69: twinsurge.shard.Handover.entries:type_name -> twinsurge.shard.Held
+	39, // 70: twinsurge.shard.Handover.register:type_name -> twinsurge.register.Records
+	25, // 71: twinsurge.shard.Handover.order:type_name -> twinsurge.shard.TakeBack
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_shard_shard_proto_init() }
