@@ -1442,6 +1442,9 @@ components:
                 low_on_inodes:
                     type: boolean
                     description: Its disk has room for too few more files. disk_free_bytes is then cut to the amount at which events are refused.
+                disk_suspect:
+                    type: boolean
+                    description: It has found damage on its disk, and has yet to read all its logs, digests and checkpoints again.
                 wan_sent_bytes:
                     type: string
                     description: Totals since it started.

@@ -599,6 +599,8 @@ type NodeStatus struct {
 	DiskFreeBytes uint64  `protobuf:"varint,10,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// Its disk has room for too few more files. disk_free_bytes is then cut to the amount at which events are refused.
 	LowOnInodes bool `protobuf:"varint,330,opt,name=low_on_inodes,json=lowOnInodes,proto3" json:"low_on_inodes,omitempty"`
+	// It has found damage on its disk, and has yet to read all its logs, digests and checkpoints again.
+	DiskSuspect bool `protobuf:"varint,331,opt,name=disk_suspect,json=diskSuspect,proto3" json:"disk_suspect,omitempty"`
 	// Totals since it started.
 	WanSentBytes uint64 `protobuf:"varint,11,opt,name=wan_sent_bytes,json=wanSentBytes,proto3" json:"wan_sent_bytes,omitempty"`
 	Messages     uint64 `protobuf:"varint,12,opt,name=messages,proto3" json:"messages,omitempty"`
@@ -736,6 +738,13 @@ func (x *NodeStatus) GetDiskFreeBytes() uint64 {
 func (x *NodeStatus) GetLowOnInodes() bool {
 	if x != nil {
 		return x.LowOnInodes
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskSuspect() bool {
+	if x != nil {
+		return x.DiskSuspect
 	}
 	return false
 }
@@ -3158,7 +3167,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xf2\x06\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x96\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -3173,7 +3182,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fdisk_used_bytes\x18\t \x01(\x04R\rdiskUsedBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\n" +
 	" \x01(\x04R\rdiskFreeBytes\x12#\n" +
-	"\rlow_on_inodes\x18\xca\x02 \x01(\bR\vlowOnInodes\x12$\n" +
+	"\rlow_on_inodes\x18\xca\x02 \x01(\bR\vlowOnInodes\x12\"\n" +
+	"\fdisk_suspect\x18\xcb\x02 \x01(\bR\vdiskSuspect\x12$\n" +
 	"\x0ewan_sent_bytes\x18\v \x01(\x04R\fwanSentBytes\x12\x1a\n" +
 	"\bmessages\x18\f \x01(\x04R\bmessages\x12\x14\n" +
 	"\x05cores\x18\r \x01(\rR\x05cores\x12\x1d\n" +

@@ -41,6 +41,11 @@ func Convert(disk vfs.FS, dir string) error {
 			return fmt.Errorf("upgrading the cached plans in %s: %w", dir, err)
 		}
 	}
+	if label.Version < 5 { // its logs list no nodes, and only these plans say where they ran
+		if err := coordinator.KeepEarlierPlans(disk, disk.PathJoin(dir, "coordinator")); err != nil {
+			return fmt.Errorf("copying the cached plans in %s: %w", dir, err)
+		}
+	}
 	if err := convertCheckpoints(disk, disk.PathJoin(dir, "checkpoints")); err != nil {
 		return fmt.Errorf("upgrading the checkpoints in %s, which takes room for a second copy of them; they are as they were: %w", dir, err)
 	}

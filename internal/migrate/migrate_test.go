@@ -94,6 +94,7 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			if converted[view] = hashes(t, disk, eastDir)[view]; (converted[view] != old[view]) != (name == "1-cut") {
 				t.Error("the cached plans of version 1, and only those, should be rewritten")
 			}
+			converted[view+".earlier"] = converted[view]
 			durably, pieces := disk.CrashClone(vfs.CrashCloneCfg{}), windowPieces(t, disk, 2)
 			if len(crashes) == 0 || !maps.Equal(others(durably), converted) || len(pieces) == 0 || !slices.Equal(windowPieces(t, durably, 2), pieces) {
 				t.Fatal("the conversion is not durable")

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed"
@@ -17,6 +18,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
@@ -59,6 +61,8 @@ type Core struct {
 	Synchronised func() bool
 	Timekeeper   shard.Timekeeper // may be nil
 	Marks        Marks
+
+	earlierPlans *plan.View // see shard.Config
 }
 
 // Actors is the protocol side of a node: all of it that the simulator runs.
@@ -68,6 +72,7 @@ type Actors struct {
 	Checkpoints *checkpoint.Manager
 	Prices      *publisher.Publisher
 	Rules       *rule.Source
+	Scrubs      scrub.Disk
 }
 
 // Addr returns the address of one of the node's actors.
@@ -97,7 +102,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 			a.Shards[s] = shard.New(env, shard.Config{Cluster: c.Cluster, FS: c.FS, Dir: dir, Memory: c.Memory, Busy: c.Busy, RunDelay: c.RunDelay, Tuning: c.Log,
 				HasWitness: c.Witness != "", Wall: c.Wall, Synchronised: c.Synchronised, Timekeeper: c.Timekeeper, ThirdCopyLag: c.thirdCopyLag(),
 				CheckpointEvery: c.CheckpointEvery, Awaited: func() int64 { return a.Checkpoints.Awaited() }, Quoteless: board.Quoteless, DateAfter: board.DateAfter, OneClock: c.OneClock,
-				Mark: c.Marks.of(s), BootedFor: c.Marks.BootedFor})
+				Mark: c.Marks.of(s), BootedFor: c.Marks.BootedFor, Scrubs: &a.Scrubs, EarlierPlans: c.earlierPlans})
 			return a.Shards[s]
 		})
 		spawn(c.Addr(actor.Feed, s), func(env actor.Env) actor.Actor {
@@ -117,7 +122,7 @@ func Assemble(c *Core, spawn func(self actor.Addr, build func(actor.Env) actor.A
 	spawn(c.Addr(actor.Checkpoints, 0), func(env actor.Env) actor.Actor {
 		cfg := checkpoint.Config{Cluster: c.Cluster, FS: c.FS,
 			Dir: c.FS.PathJoin(c.Dir, checkpointDir), Interval: c.CheckpointEvery, Background: c.Background,
-			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, LowOnInodes: c.LowOnInodes, ThirdCopyLag: c.thirdCopyLag()}
+			DiskReserve: c.Log.DiskReserve, LogBytes: a.logBytes, LowOnInodes: c.LowOnInodes, Scrubs: &a.Scrubs, ThirdCopyLag: c.thirdCopyLag()}
 		if c.PassiveFrom >= 0 {
 			cfg.Publishes = func(r event.Range) bool { return leases.Keeps(r, a.State.Head(r.LeaseShard(c.Cluster.Shards))) }
 			cfg.Late = leases.Late

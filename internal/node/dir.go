@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinsurge/twinsurge/internal/cluster/coordinator"
 	"github.com/twinsurge/twinsurge/internal/migrate"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
@@ -46,6 +47,7 @@ func claimDir(disk vfs.FS, c *Core) (io.Closer, error) {
 		lock.Close()
 		return nil, err
 	}
+	c.earlierPlans = coordinator.EarlierPlans(disk, disk.PathJoin(c.Dir, coordinatorDir), c.Cluster)
 	return lock, nil
 }
 

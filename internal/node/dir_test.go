@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/twinsurge/twinsurge/internal/migrate"
+	"github.com/twinsurge/twinsurge/internal/migrate/releases"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -116,5 +118,27 @@ func BenchmarkClaimDir(b *testing.B) {
 			b.Fatal(err)
 		}
 		lock.Close()
+	}
+}
+
+// OP-1456
+func TestThePlansOfVersionFourOutlastTheCache(t *testing.T) {
+	disk := vfs.NewMem()
+	if err := releases.Unpack("4-cut", disk, "/"); err != nil {
+		t.Fatal(err)
+	}
+	for start := range 2 {
+		c := coreAt("/data/east-1", "east-1")
+		c.Cluster = new(migrate.EarlierDefaults())
+		c.Cluster.Shards, c.Cluster.Ranges = 2, 8
+		lock, err := claimDir(disk, c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lock.Close()
+		if p := c.earlierPlans; p == nil || len(p.Local.Members) == 0 || p.Twin == nil {
+			t.Fatalf("start %d has the earlier plans %+v", start, p)
+		}
+		disk.Remove("/data/east-1/coordinator/view")
 	}
 }

@@ -27,6 +27,7 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
 		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
 	status.UnreadCredentials = n.credentials.Unread()
+	status.DiskSuspect = n.actors.Scrubs.Suspect()
 	status.SetAside = n.actors.setAsideByRetired()
 	now := time.Now()
 	for _, r := range n.gateway.Admission.Refusals.List(now) {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
@@ -21,9 +22,10 @@ import (
 
 // The format is described in docs/formats/view.md.
 const (
-	cacheFile  = "view"
-	cacheMagic = "TSVIEW\x00\x01"
-	sumBytes   = 8
+	cacheFile   = "view"
+	earlierFile = "view.earlier"
+	cacheMagic  = "TSVIEW\x00\x01"
+	sumBytes    = 8
 )
 
 var errDamaged = errors.New("damaged, or of an unknown format")
@@ -159,6 +161,38 @@ func RewriteCache(disk vfs.FS, dir string, change func(*pb.Member)) error {
 		return err
 	}
 	return writeCache(disk, dir, data)
+}
+
+// KeepEarlierPlans durably copies the plans cached in dir, which new ones will replace. It leaves a missing or damaged cache alone.
+func KeepEarlierPlans(disk vfs.FS, dir string) error {
+	data, err := readFile(disk, disk.PathJoin(dir, cacheFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
+		return err
+	} else if !sound(data) {
+		return nil
+	}
+	_, err = durable.Publish(disk, disk.PathJoin(dir, earlierFile), func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+	return err
+}
+
+// EarlierPlans returns the plans that KeepEarlierPlans copied, or nil if there is no sound copy.
+func EarlierPlans(disk vfs.FS, dir string, cluster *settings.Cluster) *plan.View {
+	data, _ := readFile(disk, disk.PathJoin(dir, earlierFile))
+	cached, err := decodeView(data)
+	if err != nil || cached.Local == nil {
+		return nil
+	}
+	view := new(plan.View)
+	if view.Local, err = patch(nil, cached.Local, cluster); err != nil {
+		return nil
+	}
+	if cached.Twin != nil {
+		view.Twin, _ = patch(nil, cached.Twin, cluster) // as in loadCache, one plan is of use without the other
+	}
+	return view
 }
 
 func writeCache(disk vfs.FS, dir string, data []byte) error {

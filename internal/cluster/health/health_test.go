@@ -141,6 +141,7 @@ func TestProblems(t *testing.T) {
 		{"degraded", "range 0: no standby", "", func(f *Facts) { f.Reports["b"].Ranges[0].State = "loading" }},
 		{"degraded", "a checkpoint is over a minute old", "disk", func(f *Facts) { f.Reports["c"].Ranges[0].CheckpointMs -= 60_000 }},
 		{"degraded", "low on disk: b", "free", func(f *Facts) { f.Reports["b"].Node.DiskFreeBytes = 1 << 20 }},
+		{"degraded", "damage was found on the disk of b", "stop no other", func(f *Facts) { f.Reports["b"].Node.DiskSuspect = true }},
 		{"degraded", "low on inodes: b", "df -i", func(f *Facts) { f.Reports["b"].Node.LowOnInodes = true }},
 		{"degraded", "no room for the backlog", "grow", func(f *Facts) { leader(f).NoRoomToMerge = true }},
 		{"degraded", "no planner", "", func(f *Facts) { f.Planner = "" }},

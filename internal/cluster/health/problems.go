@@ -290,7 +290,22 @@ func (a *assessment) staleCheckpoint(c *apiv1.RangeCopy) bool {
 	return (c.State == "serving" || c.State == "passive" || c.State == "keeping") && c.CheckpointMs != 0 && a.age(c.Node, c.CheckpointMs) > staleCheckpointMs
 }
 
+// checkScrubs covers the time in which damage that has been found is mended, and more may be yet to find.
+func (a *assessment) checkScrubs() {
+	var suspect []string
+	for _, n := range a.status.Nodes {
+		if n.Up && n.DiskSuspect {
+			suspect = append(suspect, n.Name)
+		}
+	}
+	if suspect != nil {
+		a.add(degraded, "damage was found on the disk of "+list(suspect)+", whose other files are being checked",
+			"stop no other node until this has passed; if it comes back, replace that disk")
+	}
+}
+
 func (a *assessment) checkNodes() {
+	defer a.checkScrubs()
 	var down, full, noInodes []string
 	for _, n := range a.status.Nodes {
 		if !n.Up {

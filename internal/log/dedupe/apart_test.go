@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 )
 
 type lonely struct{ *Keeper }
@@ -21,7 +22,7 @@ func (lonely) Receive(actor.Addr, any) {}
 func TestDigestsThatAreApartSurviveSnapshotsAndTakeBacksAndThenExpire(t *testing.T) {
 	for seed := range uint64(30) {
 		r, w, disk := rand.New(rand.NewPCG(seed, 1)), actortest.NewWorld(seed), vfs.NewMem()
-		shelf, _ := OpenShelf(disk, "/")
+		shelf, _ := OpenShelf(disk, "/", new(scrub.Disk).NewReader())
 		var keeper *Keeper
 		w.Start(actor.Addr{}, func(env actor.Env) actor.Actor {
 			keeper = NewKeeper(env, shelf)

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -29,6 +30,7 @@ type Keeper struct {
 	busy      bool
 	restUntil time.Duration // after an error
 	unread    []*annex      // what is left of this pass
+	passing   bool          // a pass has begun, and its end is yet to be reported
 	nextPass  time.Duration
 	lacking   []*block // oldest first
 	fetcher
@@ -74,16 +76,32 @@ func (k *Keeper) Tend(t *Table, committed event.Millis, peers []actor.Addr) {
 	if len(spare) > 0 {
 		k.unread = slices.DeleteFunc(k.unread, func(a *annex) bool { return spare[a.name] })
 	}
-	if len(k.unread) == 0 && k.env.Uptime() >= k.nextPass {
-		k.unread, k.nextPass = stored, k.env.Uptime()+scrubEvery
+	if len(k.unread) == 0 {
+		k.turnPass(stored)
 	}
 	unsaved := slices.DeleteFunc(slices.Clone(t.unsaved), func(b *block) bool { return b.newest > committed || b.annex.held.Load() == nil })
 	k.work(slices.SortedFunc(maps.Keys(spare), func(a, b annexName) int { return bytes.Compare(a[:], b[:]) }), unsaved)
 }
 
+// turnPass ends the pass that has read its last file, and begins the next if that is due.
+func (k *Keeper) turnPass(stored []*annex) {
+	passes := k.shelf.passes
+	if k.passing {
+		passes.End()
+	}
+	if k.passing = k.env.Uptime() >= k.nextPass || passes.Suspects(); k.passing {
+		passes.Begin()
+		k.unread, k.nextPass = stored, k.env.Uptime()+scrubEvery
+	}
+}
+
 func (k *Keeper) work(spare []annexName, unsaved []*block) {
 	var scrubbed []*annex
-	for size := 0; size < scrubBytes && len(k.unread) > 0; k.unread = k.unread[1:] {
+	limit := scrubBytes
+	if k.shelf.passes.Suspects() {
+		limit *= scrub.Haste
+	}
+	for size := 0; size < limit && len(k.unread) > 0; k.unread = k.unread[1:] {
 		scrubbed, size = append(scrubbed, k.unread[0]), size+max(k.unread[0].size, scrubBytes/2)
 	}
 	if len(spare)+len(unsaved)+len(scrubbed) == 0 {
@@ -102,6 +120,7 @@ func (k *Keeper) work(spare []annexName, unsaved []*block) {
 	}, func() {
 		if k.busy = false; failed != nil {
 			k.env.Logger().Warn("could not save or read the digests of some events", "error", failed)
+			k.passing = false // a file may not have been read
 			k.restUntil = k.env.Uptime() + timing.Report
 		}
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 )
 
 // An annex's file is pages of digests, each followed by its checksum. See docs/formats/log.md.
@@ -29,16 +30,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Shelf is the files of one replica's annexes. It may be used from any goroutine.
 type Shelf struct {
-	fs  vfs.FS
-	dir string
+	fs     vfs.FS
+	dir    string
+	passes *scrub.Reader
 
 	mu    sync.Mutex
 	files map[annexName]bool // false for one that is damaged
 }
 
-// OpenShelf finds the files in a log's directory.
-func OpenShelf(disk vfs.FS, dir string) (*Shelf, error) {
-	s := &Shelf{fs: disk, dir: dir, files: map[annexName]bool{}}
+// OpenShelf finds the files in a log's directory. passes is told of the damage that is found in them.
+func OpenShelf(disk vfs.FS, dir string, passes *scrub.Reader) (*Shelf, error) {
+	s := &Shelf{fs: disk, dir: dir, passes: passes, files: map[annexName]bool{}}
 	names, err := disk.List(dir)
 	for _, name := range names {
 		digits, ours := strings.CutSuffix(name, wal.DigestsSuffix)
@@ -121,6 +123,9 @@ func (s *Shelf) read(a *annex, at, size int, options ...vfs.OpenOption) (string,
 	for page := range slices.Chunk(pages, filePageBytes) {
 		end := len(page) - crc32.Size
 		if pageChecksum(a.name, first+digests.Len()/pageDigestBytes, page[:end]) != binary.LittleEndian.Uint32(page[end:]) {
+			if s.has(a.name) { // or it has just been deleted
+				s.passes.Found()
+			}
 			s.note(a.name, false)
 			return "", fmt.Errorf("%s: %w", s.path(a.name), wal.ErrDamaged)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 )
 
 // Nothing on a disk can show that it is the latest, but the machine's memory can. After each flush, and
@@ -40,6 +41,8 @@ type Host struct {
 	// Uncounted reports whether such a log is known to have taken no event that the cluster reads, on this disk or any other,
 	// and if so, whether a rebuild awaits it. To ask may send messages, so the answer can come on a later call. It may be nil.
 	Uncounted func() (uncounted, awaited bool)
+	// Passes shares the scrub's findings with the disk's other stores. It may be nil.
+	Passes *scrub.Reader
 }
 
 // mark is what a replica knew when a flush began. It is stored only once that flush has succeeded.

@@ -8,6 +8,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/log/quorum/quorumpb"
 	"github.com/twinsurge/twinsurge/internal/log/wal"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -23,6 +24,7 @@ const (
 // scrubber is the part of a Group that does that.
 type scrubber struct {
 	checks    []*wal.Check // what is left of this pass
+	passing   bool         // this replica has begun a pass, and has yet to report its end
 	busy      bool
 	restUntil time.Duration
 	began     time.Duration // this pass
@@ -39,7 +41,12 @@ func (g *Group) scrub() {
 		return
 	}
 	if len(s.checks) == 0 {
-		if s.verified = s.began; now-s.began >= scrubEvery {
+		if s.passing {
+			g.host.Passes.End()
+		}
+		s.verified = s.began
+		if s.passing = now-s.began >= scrubEvery || g.host.Passes.Suspects(); s.passing {
+			g.host.Passes.Begin()
 			s.checks, s.began = g.log.Checks(), now
 		}
 		return
@@ -56,9 +63,17 @@ func (g *Group) check(c *wal.Check) {
 	s := &g.scrubber
 	var err error
 	s.busy = true
-	g.background(func() { err = c.Read() }, func() {
-		now := g.env.Uptime()
-		s.busy, s.restUntil = false, now+time.Duration(c.Bytes)*(time.Second/scrubBytesPerSecond)
+	known := g.log.Flawed()
+	g.background(func() {
+		if err = c.Read(); c.Damaged && !known {
+			g.host.Passes.Found()
+		}
+	}, func() {
+		now, rest := g.env.Uptime(), time.Duration(c.Bytes)*(time.Second/scrubBytesPerSecond)
+		if g.host.Passes.Suspects() {
+			rest /= scrub.Haste
+		}
+		s.busy, s.restUntil = false, now+rest
 		switch {
 		case g.stopped():
 		case err != nil:

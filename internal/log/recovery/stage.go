@@ -64,7 +64,7 @@ type Origin struct {
 	Life, Minorities, Rollbacks uint64
 	Abandoned                   []string // see quorum.Life
 
-	FirstPlans *plan.View // those that the node started with, and so its disk's if that had any
+	FirstPlans *plan.View // those that were on the disk with a log of version 4, or else those that the node started with
 }
 
 // NewStage returns the Stage of a new leader.

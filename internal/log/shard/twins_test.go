@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -38,6 +39,7 @@ type twins struct {
 	cut     bool
 	founded bool       // the logs have paired once
 	cached  *plan.View // what a node starts with, if not the usual plans
+	earlier *plan.View // see Config.EarlierPlans
 
 	checkpointEvery time.Duration
 }
@@ -71,7 +73,7 @@ func newTwins(t testing.TB, seed uint64, options ...func(*twins)) *twins {
 func (w *twins) start(n *testNode) {
 	w.Start(n.addr, func(env actor.Env) actor.Actor {
 		n.Shard = New(env, Config{Cluster: &w.cluster, FS: n.disk, Dir: "/log/0", Wall: env.Now, Memory: func() budget.Memory { return w.memory }, Tuning: w.tuning,
-			CheckpointEvery: w.checkpointEvery, Mark: n.mark[:], Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
+			Scrubs: new(scrub.Disk), EarlierPlans: w.earlier, CheckpointEvery: w.checkpointEvery, Mark: n.mark[:], Quoteless: func(s *leasepb.Step) bool { return len(s.Body) == 0 }})
 		return n.Shard
 	})
 	p := &plan.Plan{Shards: slices.Repeat([]plan.Shard{{Nodes: names, Founders: names}}, w.cluster.Shards)}

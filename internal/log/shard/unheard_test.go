@@ -10,7 +10,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
 )
 
@@ -181,13 +180,14 @@ func TestALogWithoutListsGoesByThePlansOnItsDisks(t *testing.T) {
 	}
 }
 
+// OP-1456
 func TestAGapGrowsThoughTheOldPlansWereReplacedBeforeTheLogHadALeader(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "OP-1456")
 	w := newTwins(t, 1)
-	if w.restoreUnlisted("new", "new"); len(w.leader(east).Status().Unheard) == 0 {
-		bug.Errorf("no gap grows for the machines that made the backup")
-	}
+	old := planOn("old", names)
+	w.earlier = &plan.View{Local: old, Twin: old}
+	w.restoreUnlisted("new", "new")
+	w.wantGrowthUntilDestroyed(names...)
 }
 
 // restoreUnlisted restores the east on one host, from disks whose plans name another, and returns the time of the backup.

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -31,6 +32,8 @@ type Config struct {
 	LogBytes     func() int64  // how much of the disk the node's logs take; may be nil
 	LowOnInodes  func() bool   // may be nil
 	ThirdCopyLag time.Duration // that of the logs' feed.Tracker; zero is no limit
+
+	Scrubs *scrub.Disk // shares findings of damage with the disk's other stores; may be nil
 
 	Background actor.Background // for commits between rounds
 
@@ -72,6 +75,7 @@ type Manager struct {
 	store    *store        // nil until opened
 	verifyBy time.Duration // when verifying starts at the latest; never, once it has
 	verified bool
+	passes   *scrub.Reader
 	holdings []*holding // in order of range
 	attempts uint64
 	wakeAt   time.Duration
@@ -94,7 +98,7 @@ type damageFound struct{}
 // NewManager returns at once, and opens the store in the background.
 func NewManager(env actor.Env, cfg Config) *Manager {
 	cfg.Interval = cmp.Or(cfg.Interval, timing.Checkpoint)
-	c := &Manager{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never}
+	c := &Manager{env: env, cfg: cfg, patience: max(cfg.Interval/15, 300*time.Millisecond), wakeAt: never, passes: cfg.Scrubs.NewReader()}
 	// Until they have found their turns, a random phase keeps nodes from writing all at once.
 	c.writer.roundAt = env.Uptime() + time.Duration(env.Rand().Int64N(int64(cfg.Interval)))
 	env.After(0, c.open)
@@ -176,7 +180,7 @@ func (c *Manager) open() {
 			c.env.After(c.patience, c.open)
 			return
 		}
-		c.store = s
+		c.store, s.passes = s, c.passes
 		for r, m := range s.held() {
 			c.hold(r).saved = m
 		}
@@ -292,6 +296,7 @@ func (c *Manager) reconcile() {
 	c.report() // before a write can replace what is reported lost
 	c.holdings = slices.DeleteFunc(c.holdings, func(h *holding) bool { return h.role == Gone })
 	if c.verify(); c.verified {
+		c.reread()
 		c.inquire()
 		c.fetch()
 		c.serve()

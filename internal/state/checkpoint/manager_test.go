@@ -306,6 +306,26 @@ func TestDamageIsFoundAndMended(t *testing.T) {
 	}
 }
 
+// NEW6-3
+func TestDamageToAnotherStoreHasEveryCheckpointReadAgain(t *testing.T) {
+	for _, name := range []string{"a", "b", "c"} {
+		g := steadyRig(t, 1)
+		n := g.node(name)
+		disk := n.manager.cfg.Scrubs
+		n.damage(2)
+		other := disk.NewReader()
+		other.Found()
+		other.Close()
+		if !disk.Suspect() || !g.RunUntil(4*interval, func() bool { return !disk.Suspect() }) {
+			t.Fatalf("%s's suspicion doesn't begin, or doesn't end", name)
+		}
+		s := n.manager.store
+		if s.verify(); len(s.lacking(s.held()[0])) > 0 {
+			t.Errorf("%s trusts its disk again with a damaged checkpoint", name)
+		}
+	}
+}
+
 func TestDamagedCopiesMendEachOther(t *testing.T) {
 	g := steadyRig(t, 1)
 	keeper := g.node("c")

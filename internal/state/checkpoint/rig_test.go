@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
 
@@ -154,7 +155,7 @@ func (n *node) start() {
 	}))
 	n.Start(n.addr(actor.State), func(env actor.Env) actor.Actor { n.env = env; return n })
 	n.Start(n.addr(actor.Checkpoints), func(env actor.Env) actor.Actor {
-		n.manager = NewManager(env, Config{Cluster: testCluster, FS: sizedDisk{fs, n}, Dir: testDir, Interval: interval, DiskReserve: reserve})
+		n.manager = NewManager(env, Config{Cluster: testCluster, FS: sizedDisk{fs, n}, Dir: testDir, Interval: interval, DiskReserve: reserve, Scrubs: new(scrub.Disk)})
 		return n.manager
 	})
 	n.tell(n.view)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
+	"github.com/twinsurge/twinsurge/internal/platform/scrub"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	pb "github.com/twinsurge/twinsurge/internal/state/checkpoint/checkpointpb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -41,7 +42,8 @@ const (
 type store struct {
 	fs       vfs.FS
 	dir      string
-	onDamage func() // called when a read finds a piece damaged
+	onDamage func()        // called when a read finds a piece damaged
+	passes   *scrub.Reader // is told of all damage that is found; may be nil
 
 	// Used only by batches and sweeps.
 	last          uint64    // the highest file number used
@@ -252,7 +254,16 @@ func (s *store) mark(p *pack, id window.PieceID, damaged bool) bool {
 	}
 	at.damaged, p.suspect = damaged, p.suspect || damaged
 	s.pieces[id] = at
+	if damaged {
+		s.noteDamage()
+	}
 	return true
+}
+
+func (s *store) noteDamage() {
+	if s.passes != nil {
+		s.passes.Found()
+	}
 }
 
 // Piece implements window.Disk. The reader follows the piece if it is moved or repaired.

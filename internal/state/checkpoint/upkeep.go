@@ -178,11 +178,26 @@ func (s *store) verifyPack(p *pack) {
 		}
 	}
 	// The pieces can be read now, but without its name and table not after a restart.
-	if s.checkSeal(p.number, packSuffix, packMagic) != nil {
+	if err := s.checkSeal(p.number, packSuffix, packMagic); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if !p.suspect && !outOfFiles(err) && slices.Contains(s.packs, p) { // a sweep may have deleted it
+			s.noteDamage()
+		}
 		p.suspect = true
 	}
+}
+
+// needsSuspectPack reports whether a piece of some checkpoint has yet to move out of a damaged pack.
+func (s *store) needsSuspectPack() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for p := range s.needed(nil) {
+		if p.suspect {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *store) checkSeal(number uint64, suffix, magic string) error {

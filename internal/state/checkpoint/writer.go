@@ -283,6 +283,24 @@ func (c *Manager) writeFailed(err error) {
 	}
 }
 
+// reread verifies every pack after damage was found anywhere on the disk. The
+// suspicion lasts until the pieces have also left the packs that are damaged.
+func (c *Manager) reread() {
+	w := &c.writer
+	switch {
+	case w.scrubbing || !c.passes.Suspects():
+	case c.passes.Due():
+		w.scrubbing = true
+		c.passes.Begin()
+		c.background(c.store.verify, func() {
+			w.scrubbing = false
+			c.assess()
+		})
+	case !c.store.needsSuspectPack():
+		c.passes.End()
+	}
+}
+
 // scrub runs beside the commits, so that it never delays one.
 func (c *Manager) scrub() {
 	w := &c.writer
