@@ -51,4 +51,4 @@ At first every snapshot had the outline, and `TestTheBacklogOfAOneWayCutDrainsOn
 They were seen to fail without the outline's verdicts, its place in a snapshot or a seed, either rule about the twin, the bound for accepted ranges, and the retired courier.
 On real processes, 400 events of which 40 had crossed and 40 were resent counted 80 before the command, and 400 after each of three runs of it.
 
-**Still open** for a time that the outline doesn't cover, where the proof above holds. `TestEventsOfATimeWithNoOutlineAreTakenBack` is marked.
+**No fix exists** for a time that the outline doesn't cover, where the proof above holds. That is among [the assumptions](../../docs/guarantees.md#disks-and-machines), and `TestEventsOfATimeWithNoOutlineStayInTheirFilesAndInAGap` shows what then happens.

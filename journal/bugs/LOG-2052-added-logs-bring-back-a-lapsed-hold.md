@@ -32,3 +32,14 @@ To hold only after a dispute is too late, since a watermark can't go back.
 
 **Cost.** `Knock.disputed_ms` is now also in questions, and in followers' answers. There is no new message, and nothing on disk.
 LOG-5's cost remains: the step is followed after 157 s of the test's 180, also under the race detector on busy cores. Timers make up 155 s of that.
+
+## A leader that dies just after a dispute
+
+A reading of that fix suspected that such a leader takes the dispute with it, as it knocks only five times a second. It did.
+The first two scripts showed nothing. With the link up, the twin gets the event and tells the next leader. In a long cut, `bound.go` holds the new leader's watermark anyway.
+It takes a cut that began less than the leap ago: the hold then ended 150 s after the leap, and the watermark went to the twin's last commit time, which was in the future.
+
+**Fix.** Every replica judges the events of the entries that it applies by the same rule as the leader (`ledger.Disputes`). An acknowledged event is in an entry, so its dispute outlives any leader. Nothing new is stored or sent.
+A replica that has been told nothing since the leap doesn't count these as being told, as they say nothing of other logs.
+
+**Test.** `TestADisputeOutlivesTheLeaderThatHeardIt` fails in each of its seeds without the fix.

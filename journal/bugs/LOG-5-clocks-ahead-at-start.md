@@ -1,6 +1,6 @@
 # LOG-5: Seconds of wrong clocks at a start gave wrong prices for hours
 
-**Declared.** Logs that follow clocks which are ahead give partial multipliers while the clocks are wrong, and refuse once they are right. If the senders share the error, only dates are wrong.
+**Fixed while events dispute the leap,** and otherwise among [the assumptions](../../docs/guarantees.md#clocks). Logs that follow clocks which are ahead give partial multipliers while the clocks are wrong, and refuse once they are right. If the senders share the error, only dates are wrong.
 
 **How it showed.** A region started with its clocks eight hours ahead, for ten seconds. With every clock right again it priced 300 riders at 1.0, not partial, refused every event and read, and was called healthy.
 Emptying its disks and rebuilding it didn't help. Simulator seed 47822 was a form of it.
@@ -52,7 +52,7 @@ Holders keep their multipliers' watermarks before it. It ends once most of the l
 
 - For the first 2.5 minutes no price moves. `partial` alone would not do: `chaos` with seed 1879515878 had prices dated 20 s ahead, and a cell's dates never go back.
 - The holders stand still, and the log refuses nothing. Reads need a claim after a rise of the zones' terms, so an idle cluster would otherwise give no price at all.
-- The doubt also ends after 60 times the leap. Senders that are always 3 s late would otherwise leave prices partial for good after a restart of 5 s.
+- The doubt also ended after 60 times the leap, for the sake of senders that are always late. That was a wrong answer: see [below](#the-doubt-outlasts-its-disputes).
 - At first only the leader's own uptime counted. A log that caught up after trailing one slow clock then stood still in a cut, though its other voter had kept the time all along.
 - At first the events were judged only at the end of each second. A change of leader within it lost the one request of a quiet cluster. They are now judged at every entry.
 - While every machine has stepped back and the nodes have yet to follow, the gateway holds multipliers' watermarks at the machines' time (`clock.Steady.SteppedBack`).
@@ -68,9 +68,7 @@ Leaders now tell each other the time of the last dispute, in the optional `Knock
 
 **What is left.**
 
-- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. While the leap is in doubt they are `partial`. `TestNoWindowEndsInTheFutureAfterALeapHasOutlastedItsDoubt` is marked for the rest.
-- Each log hears only its own events and its twin's, and one log's word is enough for a range. So a log that gets no event for 2.5 minutes makes windows whole, though another's events dispute the leap.
-  A draft that passed the dispute on in a new field of `Knock` held them in the simulator, with a sender on one log alone. It is not applied.
+- A leap is followed if it is of up to 6 minutes, stands for 2.5, or is confirmed by a sender or a time service with the same error, and no twin objects. A twin doesn't if it is cut off, is as wrong, or has clocks that are behind its own log. Windows then end at the wrong time until the clocks are right, as their `window_end_ms` says. No node can tell that from an outage, and to wait for ever was tried: see above. While the leap is in doubt they are `partial`. `TestWithoutEventsALeapOfEveryClockIsBelievedOnlyAfterTheHold` shows the rest.
 - If both regions have followed, neither can be rebuilt from the other. That needs a commit time that can go back, in the logs, the checkpoints, the windows' floors and the history.
 - The evidence of a leap is not stored. A node that was restarted after its logs had leapt, or holds no log, has only the senders' word. If it hears none, it still takes 10 minutes to follow a correction.
 - One sender that keeps the wrong time holds a correction up for 10 minutes, in which multipliers are partial. `TestACorrectionIsDeclaredWhileOneSenderKeepsTheWrongTime` shows it.
@@ -103,3 +101,17 @@ It stops service until it is undone, and at most for its length. One that stood 
 For cursors whose time has come, `TestACursorFromAWrongTimePassesOverNothing` and `TestACursorOfTheRightTimeOutlastsARebuild` in the simulator, and `TestACursorIsRefusedOnlyIfItIsPastATermThatItsReaderNeverHad` and its neighbours in pricing/history.
 On real processes, `both_are_held`, `both_restart_ahead`, `TestBothRegionsThatRanAheadRefuseOnceTheClocksAreRight`, `TestARegionThatStartsWithItsClocksAheadIsHeldByItsTwin` and `TestARegionThatRanAheadInACutIsRebuilt`.
 The simulator now judges recovery, agreement and prices after `many clocks jump`, unless a region that is far ahead has no sound twin. `chaos` has `wrong_clock_start` and `wrong_clock_cut`, and holds prices' dates to the clock after them.
+
+## The doubt outlasts its disputes
+
+With every clock 4 s ahead and a sender of the right time, windows that ended in the future were called whole. There were two causes, and the test's mark had hidden the second, since it accepted any failure with the right words.
+
+1. The doubt ended 60 times the leap after the leap, whatever the senders said. It now ends that long after the last dispute, and never within the hold or while a new leader has yet to be told of the disputes.
+2. After 113 s a replica's uptime, which ran fast, had made up for the leap, and so confirmed it. A replica now stays as far behind its clock as it was when it learned of the leap. A sudden gain of over a second is kept, since that is a clock being put right.
+
+**Cost.** After a true outage of both regions, senders that are all later than half of it keep answers `partial` until most of a second's events are timely. Before, that ended after 60 times the outage. They look just like right senders under wrong clocks, so one of the two had to lose, and a declared answer is better than a wrong one.
+
+**No fix exists** where no event reaches a log for 2.5 minutes: every clock leapt, or the cluster was down that long. That holds for each side of a cut, and the side that believes its clocks confirms them to the other at the heal.
+An event that the wrong clocks put past `--max-age` reaches no log, and so disputes nothing. It looks like a sender that is stuck on events from before a true outage.
+
+**Tests.** `TestNoWindowEndsInTheFutureForAsLongAsEventsDisputeALeap` fails with either cause. `TestAFastUptimeConfirmsNoLeapButACorrectedClockDoes` has the second alone.

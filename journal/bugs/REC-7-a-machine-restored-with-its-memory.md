@@ -23,4 +23,4 @@ Each of the two replicas that are up has the same memory, disk, clocks and messa
 
 **Cost.** After a step of its clock by over 2 s, a node's next crash counts as a reboot. If most replicas are suspended for 30 s, or their clocks jump as far with no twin to object, the log waits for one that is down.
 
-**Tests.** `TestARestoreLeavesNothing` and `TestReplicasWhoseUptimeStoodStillWaitForTheThird`. `TestAMachineThatIsRestoredUnseenVouchesForNoOldDisk` is marked for the case with no fix.
+**Tests.** `TestARestoreLeavesNothing` and `TestReplicasWhoseUptimeStoodStillWaitForTheThird`. The case with no fix is among [the assumptions](../../docs/guarantees.md#disks-and-machines), and `TestARestoredMachineLosesNoEventUnlessItsMemoryGoesBackToo` shows both sides of it.

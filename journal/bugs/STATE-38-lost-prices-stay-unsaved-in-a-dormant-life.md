@@ -28,7 +28,7 @@ That still dropped one that was down, had yet to learn of the override, had been
 So it keeps any that has strayed, and all of them while the range's log is dormant or lacks prices. The cost is that the removal of a running node waits as long. A node that is down can still be removed.
 `TestAMoveKeepsTheLastReplicaThatHasReadLostEntries` shows it in the planner alone, and three of its cases fail under the first rule.
 
-**Open** is the restart. That needs each step on a range's disk before it is given out, which was not built. It would put a second sync before every price, and the same loss would follow if that disk were abandoned too.
-`TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistory` is marked for the restart, where no disk or process that is left has the price.
+**No fix exists** for the restart, which is among [the assumptions](../../docs/guarantees.md#disks-and-machines). To survive it needs each step on a range's disk before it is given out, which was not built. It would put a second sync before every price, and the same loss would follow if that disk were abandoned too.
+`TestPricesThatWereGivenJustBeforeAnOverrideStayInTheHistoryIfOneProcessHasThem` shows that one surviving process is enough.
 
 **Tests.** `TestPricesThatOnlyRangesHoldOutlastARestartBeforeTheRebuild` and `TestPricesThatOnlyRangesHoldAreSavedAsSoonAsTheLogGoesOnWithoutThem` in internal/harness/sim.

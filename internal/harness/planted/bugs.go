@@ -58,7 +58,7 @@ var Bugs = []Bug{
 	{"a backlog that waits for room is called merged", "log/replication/merger.go",
 		"if !m.live() && !m.backlog.allows() {", "if !m.live() && !m.backlog.allows() { e.TwinClosed = m.queue[0].Closed", "lost:"},
 	{"identities forgotten during a cut", "log/ledger/frontier.go",
-		"min(f.closed, f.twinClosed) - Millis", "f.closed - Millis", "invented:"},
+		"max(min(f.closed, f.twinClosed), ", "max(f.closed, ", "invented:"},
 	{"a log starts over before its twin has all of it", "log/recovery/drain.go",
 		"return b.Linked && b.Acked >= s.drain.from &&", "return s.Draining() || b.Acked >= s.drain.from &&", "lost:"},
 	{"a digest takes in events from past its mark", "log/feed/marks.go",

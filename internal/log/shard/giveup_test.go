@@ -76,6 +76,13 @@ func TestEventsThatATwinTakesAfterItIsGivenUpNeverCountTwice(t *testing.T) {
 		t.Fatal("the west still knows the identities")
 	}
 	w.send(east, []event.Span{w.current("s", 20, 25)})
+	// A shipment that the east sent before it heard of this may arrive at any time.
+	sender, receiver := w.leader(east), w.leader(west)
+	received := receiver.merger.Received()
+	receiver.Receive(sender.env.Self(), &shardpb.Shipment{Greeting: sender.greeting(), After: int64(received), Through: int64(lost)})
+	if receiver.merger.Received() != received {
+		t.Fatal("the west takes the east's entries as usual")
+	}
 	w.cut = false
 	w.wantSalvaged(west, 15)
 	if counts := w.recount(west, 0); counts[20].east != 1 || !declares(w.leader(west), lost) {
