@@ -4,6 +4,7 @@ package planted
 
 import (
 	"context"
+	"flag"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -15,6 +16,35 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/check"
 )
 
+var store = flag.Bool("store", false, "have TestChaosCatches shrink each run's record into testdata")
+
+// A bug whose run was stored must still compile, or its record would outlive it.
+func TestChaosBugsCompile(t *testing.T) {
+	t.Parallel()
+	for _, bug := range ChaosBugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
+			args := []string{"build", "-overlay", overlay(t, bug.edits()...)}
+			for _, edit := range bug.edits() {
+				args = append(args, "../../"+filepath.Dir(edit.File))
+			}
+			if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+		})
+	}
+}
+
+// The bugs that no record can show are caught live, also in CI.
+func TestTheHarnessCatches(t *testing.T) {
+	for _, bug := range ChaosBugs {
+		if !bug.showsInRecord() {
+			t.Run(bug.Name, func(t *testing.T) { catchByChaos(t, bug) })
+		}
+	}
+}
+
+// scripts/search runs this. CI judges the stored records instead.
 func TestChaosCatches(t *testing.T) {
 	t.Parallel()
 	clusters := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 4)) // each is six processes under load
@@ -43,6 +73,11 @@ func catchByChaos(t *testing.T, bug ChaosBug) {
 		t.Fatalf("not caught: %v, %v", report.ByRule, err)
 	}
 	t.Log(report.ByRule)
+	if *store && bug.showsInRecord() {
+		if err := shrinkRecord(filepath.Join(report.Kept, "record.jsonl.zst"), bug.storedRecord(), check.Rule(bug.Symptom)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // tripwire ends a run's faults once its progress has those words.

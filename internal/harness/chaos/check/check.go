@@ -133,6 +133,9 @@ func (v *Verdict) Add(violation Violation) bool {
 
 // A Checker consumes a record. It is not safe for concurrent use.
 type Checker struct {
+	// NotifyAll has the checker give notice of every violation, and not only of each rule's first few.
+	NotifyAll bool
+
 	verdict Verdict
 	excuses excuses.Tally // the verdict's
 	notify  func(Violation)
@@ -260,7 +263,7 @@ func (c *Checker) judge(call *record.Call) {
 }
 
 func (c *Checker) fail(rule Rule, format string, args ...any) {
-	if violation := (Violation{rule, fmt.Sprintf(format, args...)}); c.verdict.Add(violation) {
+	if violation := (Violation{rule, fmt.Sprintf(format, args...)}); c.verdict.Add(violation) || c.NotifyAll {
 		c.notify(violation)
 	}
 }
