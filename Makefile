@@ -1,32 +1,49 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build demo test-packages test test-all test-slow test-open-bugs race race-packages race-simulated race-clusters lint links generate proto kernels reference console
+.PHONY: build build-race demo test-packages test-clusters test test-all test-slow test-open-bugs race race-packages race-simulated race-clusters lint links generate proto kernels reference console
 
-# The end-to-end tests run by themselves, since each starts six or more nodes, and
-# never from the cache, which knows nothing of the binary that they build.
-# The two longest packages are spread over processes. The simulator has no tests under the race detector.
+# The tests are compiled like the release, so that both share one build of each package.
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath
+
+# The tests on real processes need the cores to themselves.
+.NOTPARALLEL:
+
+# These three packages go through scripts/test-apart. The simulator has no tests under the race detector.
 PACKAGES = $$(go list ./... | grep -vE '/twinsurge/(test|internal/harness/sim|internal/log/shard)$$')
 
+# An end-to-end test is a whole cluster, which takes about half a core, and nearly two under the race detector.
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+CLUSTERS = $(shell echo $$(($(CORES) < 16 ? $(CORES) * 5 / 4 : 20)))
+RACING_CLUSTERS = $(shell echo $$(($(CORES) < 5 ? 1 : $(CORES) * 2 / 5)))
+
+# More options for scripts/test-apart in the end-to-end tests, such as "-o FILE".
+APART =
+
 build:
-	go build -trimpath -o bin/twinsurge ./cmd/twinsurge
+	go build -o bin/twinsurge ./cmd/twinsurge
+
+build-race:
+	go build -race -o bin/race/twinsurge ./cmd/twinsurge
 
 demo: build
 	bin/twinsurge demo
+
+test: SHORT = -test.short
+test: test-packages test-clusters
+
+# The same, and the longer end-to-end tests.
+test-all: test-packages test-clusters
+
+# The end-to-end tests that begin with onRequest, which take minutes each. They need scripts/get-kafka.
+test-slow:
+	TWINSURGE_SLOW=1 go test -count=1 -timeout 40m ./test -run "^($$(grep -h -B1 'onRequest(t)' test/*.go | grep -oE 'Test\w+' | paste -sd '|' -))$$"
 
 test-packages:
 	go test $(PACKAGES)
 	scripts/test-apart ./internal/log/shard
 	scripts/test-apart ./internal/harness/sim
 
-test: test-packages
-	go test -count=1 -short -timeout 20m ./test
-
-# The same, and the longer end-to-end tests.
-test-all: test-packages
-	go test -count=1 -timeout 20m ./test
-
-# The end-to-end tests that begin with onRequest, which take minutes each. They need scripts/get-kafka.
-test-slow:
-	TWINSURGE_SLOW=1 go test -count=1 -timeout 40m ./test -run "^($$(grep -h -B1 'onRequest(t)' test/*.go | grep -oE 'Test\w+' | paste -sd '|' -))$$"
+test-clusters: build
+	TWINSURGE_TEST_BINARY=$(CURDIR)/bin/twinsurge scripts/test-apart -j $(CLUSTERS) $(APART) ./test -test.parallel 3 $(SHORT)
 
 # The scripts that show open bugs, each expected to fail. BUGS picks some by their IDs.
 test-open-bugs: build
@@ -39,10 +56,10 @@ race-packages:
 	go test -race -timeout 20m $(PACKAGES)
 
 race-simulated:
-	scripts/test-apart ./internal/log/shard -race
+	scripts/test-apart -r ./internal/log/shard
 
-race-clusters:
-	go test -race -count=1 -timeout 90m ./test
+race-clusters: build-race
+	TWINSURGE_TEST_BINARY=$(CURDIR)/bin/race/twinsurge scripts/test-apart -r -j $(RACING_CLUSTERS) $(APART) ./test -test.parallel 1
 
 lint:
 	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) tools); [ -z "$$files" ] || { echo "run gofmt -w on:" $$files; exit 1; }

@@ -12,7 +12,7 @@ shared_out=0
 # Lanes can't have a disk each, and one's builds stall another's fsyncs for seconds. So builds and
 # temporary files go to memory, if there is enough, and the disk is left to the steps that ask for it.
 on_disk=$results
-if ((${#cores[@]} >= 32 && $(df --output=avail -BG /dev/shm | tr -dc 0-9) >= 48)); then
+if ((${#cores[@]} >= 32 && $(df --output=avail -BG /dev/shm | tr -dc 0-9) >= 24)); then
 	scratch=$(mktemp -d -p /dev/shm)
 	export TMPDIR=$scratch GOCACHE=$scratch/go-cache
 fi
@@ -36,6 +36,7 @@ step() {
 		flock 9
 		printf '== %-4s %5d s to %5d s, %5d CPU-s on %2d cores: %s\n' $verdict "$start" $SECONDS $((user + system)) "$(nproc)" "$*" | tee -a "$results/steps"
 		cat "$output"
+		[ $verdict = ok ] || grep -s some /proc/pressure/{cpu,io} || true # tells a starved run from a broken one
 	} 9>"$results/lock"
 }
 

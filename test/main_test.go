@@ -35,14 +35,17 @@ func TestMain(m *testing.M) {
 	}
 	flag.Set("test.parallel", fmt.Sprint(clusters))
 	flag.Parse()
-	dir, err := os.MkdirTemp("", "twinsurge-binary-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "twinsurge")
-	if out, err := exec.Command("go", "build", fmt.Sprint("-race=", racing()), "-o", binary, "../cmd/twinsurge").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("building the binary: %v\n%s", err, out))
+	// The Makefile builds the binary once, for all the processes of scripts/test-apart.
+	if binary = os.Getenv("TWINSURGE_TEST_BINARY"); binary == "" {
+		dir, err := os.MkdirTemp("", "twinsurge-binary-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(dir)
+		binary = filepath.Join(dir, "twinsurge")
+		if out, err := exec.Command("go", "build", fmt.Sprint("-race=", racing()), "-o", binary, "../cmd/twinsurge").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("building the binary: %v\n%s", err, out))
+		}
 	}
 	m.Run()
 }
