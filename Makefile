@@ -1,5 +1,5 @@
 # Everything here but "console" needs only Go and a C compiler.
-.PHONY: build build-race demo test-packages test-clusters test test-all test-slow test-open-bugs race race-packages race-simulated race-clusters lint links generate proto kernels reference console
+.PHONY: build build-race demo test-packages test-units test-simulated test-clusters test test-all test-slow test-open-bugs race race-packages race-simulated race-clusters lint links generate proto kernels reference console
 
 # The tests are compiled like the release, so that both share one build of each package.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
@@ -37,8 +37,12 @@ test-all: test-packages test-clusters
 test-slow:
 	TWINSURGE_SLOW=1 go test -count=1 -timeout 40m ./test -run "^($$(grep -h -B1 'onRequest(t)' test/*.go | grep -oE 'Test\w+' | paste -sd '|' -))$$"
 
-test-packages:
+test-packages: test-units test-simulated
+
+test-units:
 	go test $(PACKAGES)
+
+test-simulated:
 	scripts/test-apart ./internal/log/shard
 	scripts/test-apart ./internal/harness/sim
 
