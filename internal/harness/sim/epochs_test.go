@@ -259,7 +259,7 @@ func TestARebuildJustAfterARestartOfBothRegionsStopsNoPrice(t *testing.T) {
 }
 
 func TestAnIdleRestoredClusterPricesSoonAfterAnOutage(t *testing.T) {
-	showBug(t, "ORD-1301", "ms for the clock", func(s *shape) { fourRanges(s); s.sendEvery = 1000 * time.Hour }, func(r *run, east, _ *region) {
+	showBug(t, "ORD-1301", `the east's prices wait \d+ ms for the clock`, func(s *shape) { fourRanges(s); s.sendEvery = 1000 * time.Hour }, func(r *run, east, _ *region) {
 		east.restoreFrom(east.copyEveryDisk())
 		for _, n := range r.nodes() {
 			n.Reboot()

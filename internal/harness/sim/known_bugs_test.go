@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -17,33 +18,55 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// showBug is scenario for a bug that is still open. Some seed must fail with words that match symptom, and none before it with others.
+// showBug is scenario for a bug that is still open. Some seed must fail with symptom, and no seed with anything else.
+// The pattern must match the whole failure, so make it say as much of the cause as it can.
 // Once the bug is fixed, call scenario in its place.
 func showBug(t *testing.T, id, symptom string, bend func(*shape), script func(r *run, east, west *region)) {
 	bug := known.Bug(t, id)
 	for seed := range uint64(3) {
 		switch err := playScenario(t, seed, bend, script); {
 		case err == nil:
-		case regexp.MustCompile(symptom).MatchString(err.Error()):
+		case isOnly(symptom, err):
 			bug.Errorf("seed %d: %v", seed, err)
-			return
 		default:
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
 
+func isOnly(symptom string, err error) bool {
+	return regexp.MustCompile(`^(?:` + symptom + `)$`).MatchString(err.Error())
+}
+
+// A run joins a wrong answer to the failure that ended it.
+func TestAMarkHidesNoOtherFailure(t *testing.T) {
+	late := errors.New("a price was 2100 ms old")
+	for err, want := range map[error]bool{
+		late: true,
+		errors.Join(errors.New("a read counted 3 of 4"), late): false,
+		fmt.Errorf("panic: %w", late):                          false,
+		fmt.Errorf("%w, and wrong", late):                      false,
+	} {
+		if got := isOnly(`a price was \d+ ms old`, err); got != want {
+			t.Errorf("%q is taken for the symptom: %v", err, got)
+		}
+	}
+}
+
+// A price that is 10 s old, or that is withheld for 2 s, has another cause than a slow node.
+const aFewSecondsLate = `a price was \d{4} ms old and windows \d{1,4} ms, and none was given for 1?\d{1,3} ms`
+
 func TestAMovingPriceStaysFreshThoughEveryDiskIsSlow(t *testing.T) {
 	slow := func(s *shape) {
 		calmRegions(3, 1)(s)
 		s.disk = 400 * ms
 	}
-	showBug(t, "PRICE-35", "a price was", slow, func(_ *run, east, _ *region) { east.expectAMovingPriceFresh(func() {}) })
+	showBug(t, "PRICE-35", aFewSecondsLate, slow, func(_ *run, east, _ *region) { east.expectAMovingPriceFresh(func() {}) })
 }
 
 // As TestAPublisherThatIsShortOfCPULosesItsPrices, but no node can relieve the publisher. Each counts for a sixth of the time.
 func TestAMovingPriceStaysFreshThoughEveryNodeIsShortOfCPU(t *testing.T) {
-	showBug(t, "STATE-46", "a price was", calmRegions(3, 1), func(_ *run, east, _ *region) {
+	showBug(t, "STATE-46", aFewSecondsLate, calmRegions(3, 1), func(_ *run, east, _ *region) {
 		east.expectAMovingPriceFresh(func() {
 			for _, n := range east.nodes {
 				n.Stall(actor.State, 1700*ms)

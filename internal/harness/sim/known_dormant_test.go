@@ -41,6 +41,6 @@ func TestADormantLifeThatIsUndoneNeedsNoRebuild(t *testing.T) {
 		scenario(t, 1, calmRegions(7, 32), undoDormantLife(func(holder *server, _ event.Cell) { holder.start() }))
 	})
 	t.Run("short of memory", func(t *testing.T) {
-		showBug(t, "STATE-1701", "^status asks for a rebuild$", calmRegions(7, 32), undoDormantLife((*server).saveDormantLife))
+		showBug(t, "STATE-1701", "status asks for a rebuild", calmRegions(7, 32), undoDormantLife((*server).saveDormantLife))
 	})
 }

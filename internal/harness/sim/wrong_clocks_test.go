@@ -48,14 +48,14 @@ func TestARestartedLogTakesEventsBesideATwinThatIsBehind(t *testing.T) {
 }
 
 func TestARebootedLogTakesEventsBesideATwinThatIsBehind(t *testing.T) {
-	showBug(t, "REC-24", "refuses events", withWildClocks, func(_ *run, east, _ *region) {
+	showBug(t, "REC-24", logIsAhead, withWildClocks, func(_ *run, east, _ *region) {
 		defer east.meetSlowTwinAfter(east.resumeAfterAPowerCut)()
 		east.expectEventsTaken()
 	})
 }
 
 func TestBothRegionsThatRanAheadTakeEventsOnceTheClocksAreRight(t *testing.T) {
-	showBug(t, "REC-23", "refuses events", withWildClocks, func(r *run, east, _ *region) {
+	showBug(t, "REC-23", logIsAhead, withWildClocks, func(r *run, east, _ *region) {
 		for _, g := range r.regions {
 			g.restartWithClocksMoved(time.Hour)
 		}
@@ -67,3 +67,5 @@ func TestBothRegionsThatRanAheadTakeEventsOnceTheClocksAreRight(t *testing.T) {
 		east.expectEventsTaken()
 	})
 }
+
+const logIsAhead = "the east refuses events: the log's time is ahead of the clocks;.*"
