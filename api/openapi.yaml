@@ -1487,8 +1487,8 @@ components:
                 slow:
                     type: string
                     description: |-
-                        Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk" or "lags" says what is
-                         wrong now, and "probation" that it was lately slow.
+                        Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk", "lags" or
+                         "unreachable" says what is wrong now, and "probation" that it was lately slow.
                 streams:
                     type: integer
                     description: The streams of multipliers that it serves.

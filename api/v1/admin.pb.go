@@ -622,8 +622,8 @@ type NodeStatus struct {
 	SlowSyncMs int64 `protobuf:"varint,310,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slow_sync_ms,omitempty"`
 	// How long its last 20 timers waited to run, on average. No single wait counts for more than half a second.
 	RunDelayMs int64 `protobuf:"varint,311,opt,name=run_delay_ms,json=runDelayMs,proto3" json:"run_delay_ms,omitempty"`
-	// Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk" or "lags" says what is
-	// wrong now, and "probation" that it was lately slow.
+	// Unless empty, it leads, prices and feeds only where no other node can. "stalls", "disk", "lags" or
+	// "unreachable" says what is wrong now, and "probation" that it was lately slow.
 	Slow string `protobuf:"bytes,312,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The streams of multipliers that it serves.
 	Streams uint32 `protobuf:"varint,313,opt,name=streams,proto3" json:"streams,omitempty"`

@@ -70,7 +70,7 @@ var validName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 // Validate finds what would otherwise go wrong later, and less clearly.
 func (c *Config) Validate() error {
 	host, _, err := net.SplitHostPort(c.advertised(c.PeerListen))
-	_, _, badWitness := net.SplitHostPort(c.Witness)
+	badAddress := c.checkAddresses()
 	switch {
 	case !validName.MatchString(c.Name):
 		return errors.New("--name must be up to 63 letters, digits, dots, dashes and underscores")
@@ -78,8 +78,8 @@ func (c *Config) Validate() error {
 		return errors.New("--data-dir is needed")
 	case len(c.Join) == 0:
 		return errors.New("--join is needed: the peer address of at least one node of this region")
-	case c.Witness != "" && badWitness != nil:
-		return fmt.Errorf("--witness: %w", badWitness)
+	case badAddress != nil:
+		return badAddress
 	case err != nil:
 		return fmt.Errorf("--peer-listen: %w", err)
 	case host == "" || net.ParseIP(host).IsUnspecified():
@@ -100,7 +100,7 @@ func (c *Config) Validate() error {
 // advertised returns the address under which others reach a listener.
 func (c *Config) advertised(listen string) string {
 	if _, port, err := net.SplitHostPort(listen); err == nil && c.Advertise != "" {
-		return net.JoinHostPort(c.Advertise, port)
+		return net.JoinHostPort(c.advertisedHost(), port)
 	}
 	return listen
 }

@@ -106,6 +106,10 @@ func (n *node) peerHandler() http.Handler {
 	stages := http.NewServeMux()
 	stages.Handle(mesh.Path, n.mesh)
 	n.gateway.MountPeer(stages)
+	stages.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close") // the call may be for the other region, whose name led here
+		http.NotFound(w, r)
+	})
 	mux := http.NewServeMux()
 	n.coordinator.Mount(mux)
 	path, api := n.gateway.ForTwin()

@@ -43,7 +43,7 @@ type witnessClient struct {
 
 func (n *node) newWitnessClient() *witnessClient {
 	transport := &http.Transport{DialContext: n.dial, TLSClientConfig: n.credentials.ForPeers(), MaxIdleConnsPerHost: asksAtOnce * event.MaxShards, IdleConnTimeout: timing.Idle}
-	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: n.versions.Transport(transport)},
+	client := connect.NewClient[witnesspb.Ask, witnesspb.Answer](&http.Client{Transport: n.dialer.Transport(n.versions.Transport(transport))},
 		n.credentials.Scheme()+"://"+n.Witness+askPath, connect.WithReadMaxBytes(maxAskBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &witnessClient{client: client, timeout: witness.Period(n.Cluster.Lease), runtime: n.runtime, logger: n.logger}
 }

@@ -124,6 +124,185 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
 }
 
+type ProbeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The receiver is to open a new connection to the sender, and probe it there.
+	CallBack      bool `protobuf:"varint,2,opt,name=call_back,json=callBack,proto3" json:"call_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ProbeRequest) GetFrom() *Sender {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ProbeRequest) GetCallBack() bool {
+	if x != nil {
+		return x.CallBack
+	}
+	return false
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the call back failed; empty if it succeeded.
+	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// No node has confirmed lately that it can connect to the receiver either.
+	Doubtful      bool `protobuf:"varint,2,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProbeResponse) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
+// A peer that a node can't connect to, or whose name it can't look up.
+type DialFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name, or the address of a seed.
+	Peer  string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Connections still open, at the last address of the name.
+	OnlyLookup bool `protobuf:"varint,3,opt,name=only_lookup,json=onlyLookup,proto3" json:"only_lookup,omitempty"`
+	// The error is not one that a stopped node would cause.
+	MayBeRunning  bool `protobuf:"varint,4,opt,name=may_be_running,json=mayBeRunning,proto3" json:"may_be_running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DialFailure) Reset() {
+	*x = DialFailure{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DialFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DialFailure) ProtoMessage() {}
+
+func (x *DialFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DialFailure.ProtoReflect.Descriptor instead.
+func (*DialFailure) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DialFailure) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *DialFailure) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *DialFailure) GetOnlyLookup() bool {
+	if x != nil {
+		return x.OnlyLookup
+	}
+	return false
+}
+
+func (x *DialFailure) GetMayBeRunning() bool {
+	if x != nil {
+		return x.MayBeRunning
+	}
+	return false
+}
+
 type FoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -138,7 +317,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +329,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[0]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +342,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{0}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FoundRequest) GetFrom() *Sender {
@@ -213,7 +392,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +404,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[1]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +417,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FoundResponse) GetStage() Stage {
@@ -296,7 +475,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +487,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[2]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +500,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Declaration) GetName() string {
@@ -358,7 +537,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +549,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[3]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +562,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sender) GetName() string {
@@ -425,7 +604,7 @@ type Planner struct {
 
 func (x *Planner) Reset() {
 	*x = Planner{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +616,7 @@ func (x *Planner) String() string {
 func (*Planner) ProtoMessage() {}
 
 func (x *Planner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[4]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +629,7 @@ func (x *Planner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Planner.ProtoReflect.Descriptor instead.
 func (*Planner) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{4}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Planner) GetName() string {
@@ -488,7 +667,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +679,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[5]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +692,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{5}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Generation) GetVersion() uint64 {
@@ -549,7 +728,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +740,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[6]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +753,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HelloRequest) GetFrom() *Sender {
@@ -617,7 +796,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +808,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[7]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +821,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HelloResponse) GetName() string {
@@ -710,14 +889,17 @@ type Report struct {
 	// Those that rules or caps name, and that are not declared.
 	LostProducts []string `protobuf:"bytes,16,rep,name=lost_products,json=lostProducts,proto3" json:"lost_products,omitempty"`
 	// In words, what has been failing for a minute.
-	Failures      []string `protobuf:"bytes,30,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []string `protobuf:"bytes,30,rep,name=failures,proto3" json:"failures,omitempty"`
+	// In words, why other nodes can't open connections to this one.
+	Unreachable   string         `protobuf:"bytes,40,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	DialFailures  []*DialFailure `protobuf:"bytes,41,rep,name=dial_failures,json=dialFailures,proto3" json:"dial_failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +911,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[8]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +924,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetMember() *Member {
@@ -815,6 +997,20 @@ func (x *Report) GetFailures() []string {
 	return nil
 }
 
+func (x *Report) GetUnreachable() string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return ""
+}
+
+func (x *Report) GetDialFailures() []*DialFailure {
+	if x != nil {
+		return x.DialFailures
+	}
+	return nil
+}
+
 type SyncRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -840,7 +1036,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1048,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[9]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1061,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncRequest) GetFrom() *Sender {
@@ -964,7 +1160,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1172,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[10]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1185,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncResponse) GetPlanner() *Planner {
@@ -1053,7 +1249,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1261,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[11]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1274,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetFrom() *Sender {
@@ -1115,7 +1311,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1323,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[12]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1336,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchResponse) GetDelta() *Delta {
@@ -1174,7 +1370,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1382,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[13]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1395,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InspectRequest) GetFrom() *Sender {
@@ -1242,7 +1438,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1450,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[14]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1463,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InspectResponse) GetReports() []*Report {
@@ -1354,7 +1550,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1562,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[15]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1575,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveRequest) GetFrom() *Sender {
@@ -1426,7 +1622,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1634,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[16]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1647,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveResponse) GetDelta() *Delta {
@@ -1473,7 +1669,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1681,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[17]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1694,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -1547,7 +1743,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1755,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1768,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Delta) GetBase() *Stamp {
@@ -1689,7 +1885,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1897,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1910,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetName() string {
@@ -1834,7 +2030,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2042,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2055,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -1903,7 +2099,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2111,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2124,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Range) GetIndex() uint32 {
@@ -1978,7 +2174,7 @@ type CachedView struct {
 
 func (x *CachedView) Reset() {
 	*x = CachedView{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2186,7 @@ func (x *CachedView) String() string {
 func (*CachedView) ProtoMessage() {}
 
 func (x *CachedView) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2199,7 @@ func (x *CachedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedView.ProtoReflect.Descriptor instead.
 func (*CachedView) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CachedView) GetOwner() *Sender {
@@ -2031,7 +2227,19 @@ var File_twinsurge_cluster_cluster_proto protoreflect.FileDescriptor
 
 const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"\x9f\x01\n" +
+	"\x1ftwinsurge/cluster/cluster.proto\x12\x11twinsurge.cluster\x1a\x18twinsurge/v1/admin.proto\"Z\n" +
+	"\fProbeRequest\x12-\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x1b\n" +
+	"\tcall_back\x18\x02 \x01(\bR\bcallBack\"A\n" +
+	"\rProbeResponse\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
+	"\bdoubtful\x18\x02 \x01(\bR\bdoubtful\"~\n" +
+	"\vDialFailure\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
+	"\vonly_lookup\x18\x03 \x01(\bR\n" +
+	"onlyLookup\x12$\n" +
+	"\x0emay_be_running\x18\x04 \x01(\bR\fmayBeRunning\"\x9f\x01\n" +
 	"\fFoundRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04twin\x18\x02 \x01(\bR\x04twin\x12.\n" +
@@ -2078,7 +2286,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\vcoordinator\x18\x04 \x01(\bR\vcoordinator\x12\x1b\n" +
 	"\truns_etcd\x18\x05 \x01(\bR\brunsEtcd\x12\x14\n" +
 	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"\x8f\x03\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"\xf6\x03\n" +
 	"\x06Report\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.twinsurge.cluster.MemberR\x06member\x12\x1c\n" +
 	"\tfollowing\x18\x02 \x01(\x04R\tfollowing\x12\x1a\n" +
@@ -2091,7 +2299,9 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"unreadable\x18\x0f \x01(\tR\n" +
 	"unreadable\x12#\n" +
 	"\rlost_products\x18\x10 \x03(\tR\flostProducts\x12\x1a\n" +
-	"\bfailures\x18\x1e \x03(\tR\bfailures\"\x88\x03\n" +
+	"\bfailures\x18\x1e \x03(\tR\bfailures\x12 \n" +
+	"\vunreachable\x18( \x01(\tR\vunreachable\x12C\n" +
+	"\rdial_failures\x18) \x03(\v2\x1e.twinsurge.cluster.DialFailureR\fdialFailures\"\x88\x03\n" +
 	"\vSyncRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x121\n" +
 	"\x06report\x18\x02 \x01(\v2\x19.twinsurge.cluster.ReportR\x06report\x12.\n" +
@@ -2218,7 +2428,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_EMPTY\x10\x00\x12\x12\n" +
 	"\x0eSTAGE_FOUNDING\x10\x01\x12\x15\n" +
-	"\x11STAGE_ESTABLISHED\x10\x022\xa6\x04\n" +
+	"\x11STAGE_ESTABLISHED\x10\x022\xf2\x04\n" +
 	"\vCoordinator\x12J\n" +
 	"\x05Hello\x12\x1f.twinsurge.cluster.HelloRequest\x1a .twinsurge.cluster.HelloResponse\x12G\n" +
 	"\x04Sync\x12\x1e.twinsurge.cluster.SyncRequest\x1a\x1f.twinsurge.cluster.SyncResponse\x12J\n" +
@@ -2226,7 +2436,8 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\aInspect\x12!.twinsurge.cluster.InspectRequest\x1a\".twinsurge.cluster.InspectResponse\x12M\n" +
 	"\x06Remove\x12 .twinsurge.cluster.RemoveRequest\x1a!.twinsurge.cluster.RemoveResponse\x12I\n" +
 	"\aCompare\x12\x1e.twinsurge.cluster.Declaration\x1a\x1e.twinsurge.cluster.Declaration\x12J\n" +
-	"\x05Found\x12\x1f.twinsurge.cluster.FoundRequest\x1a .twinsurge.cluster.FoundResponseB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
+	"\x05Found\x12\x1f.twinsurge.cluster.FoundRequest\x1a .twinsurge.cluster.FoundResponse\x12J\n" +
+	"\x05Probe\x12\x1f.twinsurge.cluster.ProbeRequest\x1a .twinsurge.cluster.ProbeResponseB;Z9github.com/twinsurge/twinsurge/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_twinsurge_cluster_cluster_proto_rawDescOnce sync.Once
@@ -2241,101 +2452,108 @@ func file_twinsurge_cluster_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_cluster_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_twinsurge_cluster_cluster_proto_goTypes = []any{
 	(Order)(0),              // 0: twinsurge.cluster.Order
 	(Stage)(0),              // 1: twinsurge.cluster.Stage
-	(*FoundRequest)(nil),    // 2: twinsurge.cluster.FoundRequest
-	(*FoundResponse)(nil),   // 3: twinsurge.cluster.FoundResponse
-	(*Declaration)(nil),     // 4: twinsurge.cluster.Declaration
-	(*Sender)(nil),          // 5: twinsurge.cluster.Sender
-	(*Planner)(nil),         // 6: twinsurge.cluster.Planner
-	(*Generation)(nil),      // 7: twinsurge.cluster.Generation
-	(*HelloRequest)(nil),    // 8: twinsurge.cluster.HelloRequest
-	(*HelloResponse)(nil),   // 9: twinsurge.cluster.HelloResponse
-	(*Report)(nil),          // 10: twinsurge.cluster.Report
-	(*SyncRequest)(nil),     // 11: twinsurge.cluster.SyncRequest
-	(*SyncResponse)(nil),    // 12: twinsurge.cluster.SyncResponse
-	(*FetchRequest)(nil),    // 13: twinsurge.cluster.FetchRequest
-	(*FetchResponse)(nil),   // 14: twinsurge.cluster.FetchResponse
-	(*InspectRequest)(nil),  // 15: twinsurge.cluster.InspectRequest
-	(*InspectResponse)(nil), // 16: twinsurge.cluster.InspectResponse
-	(*RemoveRequest)(nil),   // 17: twinsurge.cluster.RemoveRequest
-	(*RemoveResponse)(nil),  // 18: twinsurge.cluster.RemoveResponse
-	(*Stamp)(nil),           // 19: twinsurge.cluster.Stamp
-	(*Delta)(nil),           // 20: twinsurge.cluster.Delta
-	(*Member)(nil),          // 21: twinsurge.cluster.Member
-	(*Shard)(nil),           // 22: twinsurge.cluster.Shard
-	(*Range)(nil),           // 23: twinsurge.cluster.Range
-	(*CachedView)(nil),      // 24: twinsurge.cluster.CachedView
-	nil,                     // 25: twinsurge.cluster.Declaration.InsistedEntry
-	nil,                     // 26: twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	nil,                     // 27: twinsurge.cluster.InspectResponse.DisputesEntry
-	(*v1.NodeStatus)(nil),   // 28: twinsurge.v1.NodeStatus
-	(*v1.ShardStatus)(nil),  // 29: twinsurge.v1.ShardStatus
-	(*v1.RangeCopy)(nil),    // 30: twinsurge.v1.RangeCopy
-	(*v1.Problem)(nil),      // 31: twinsurge.v1.Problem
+	(*ProbeRequest)(nil),    // 2: twinsurge.cluster.ProbeRequest
+	(*ProbeResponse)(nil),   // 3: twinsurge.cluster.ProbeResponse
+	(*DialFailure)(nil),     // 4: twinsurge.cluster.DialFailure
+	(*FoundRequest)(nil),    // 5: twinsurge.cluster.FoundRequest
+	(*FoundResponse)(nil),   // 6: twinsurge.cluster.FoundResponse
+	(*Declaration)(nil),     // 7: twinsurge.cluster.Declaration
+	(*Sender)(nil),          // 8: twinsurge.cluster.Sender
+	(*Planner)(nil),         // 9: twinsurge.cluster.Planner
+	(*Generation)(nil),      // 10: twinsurge.cluster.Generation
+	(*HelloRequest)(nil),    // 11: twinsurge.cluster.HelloRequest
+	(*HelloResponse)(nil),   // 12: twinsurge.cluster.HelloResponse
+	(*Report)(nil),          // 13: twinsurge.cluster.Report
+	(*SyncRequest)(nil),     // 14: twinsurge.cluster.SyncRequest
+	(*SyncResponse)(nil),    // 15: twinsurge.cluster.SyncResponse
+	(*FetchRequest)(nil),    // 16: twinsurge.cluster.FetchRequest
+	(*FetchResponse)(nil),   // 17: twinsurge.cluster.FetchResponse
+	(*InspectRequest)(nil),  // 18: twinsurge.cluster.InspectRequest
+	(*InspectResponse)(nil), // 19: twinsurge.cluster.InspectResponse
+	(*RemoveRequest)(nil),   // 20: twinsurge.cluster.RemoveRequest
+	(*RemoveResponse)(nil),  // 21: twinsurge.cluster.RemoveResponse
+	(*Stamp)(nil),           // 22: twinsurge.cluster.Stamp
+	(*Delta)(nil),           // 23: twinsurge.cluster.Delta
+	(*Member)(nil),          // 24: twinsurge.cluster.Member
+	(*Shard)(nil),           // 25: twinsurge.cluster.Shard
+	(*Range)(nil),           // 26: twinsurge.cluster.Range
+	(*CachedView)(nil),      // 27: twinsurge.cluster.CachedView
+	nil,                     // 28: twinsurge.cluster.Declaration.InsistedEntry
+	nil,                     // 29: twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	nil,                     // 30: twinsurge.cluster.InspectResponse.DisputesEntry
+	(*v1.NodeStatus)(nil),   // 31: twinsurge.v1.NodeStatus
+	(*v1.ShardStatus)(nil),  // 32: twinsurge.v1.ShardStatus
+	(*v1.RangeCopy)(nil),    // 33: twinsurge.v1.RangeCopy
+	(*v1.Problem)(nil),      // 34: twinsurge.v1.Problem
 }
 var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
-	5,  // 0: twinsurge.cluster.FoundRequest.from:type_name -> twinsurge.cluster.Sender
-	0,  // 1: twinsurge.cluster.FoundRequest.order:type_name -> twinsurge.cluster.Order
-	1,  // 2: twinsurge.cluster.FoundResponse.stage:type_name -> twinsurge.cluster.Stage
-	21, // 3: twinsurge.cluster.FoundResponse.twin_members:type_name -> twinsurge.cluster.Member
-	25, // 4: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
-	7,  // 5: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
-	5,  // 6: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
-	6,  // 7: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
-	6,  // 8: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
-	21, // 9: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
-	28, // 10: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
-	29, // 11: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
-	30, // 12: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
-	5,  // 13: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
-	10, // 14: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
-	19, // 15: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
-	19, // 16: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
-	6,  // 17: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
-	20, // 18: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
-	20, // 19: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
-	26, // 20: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	5,  // 21: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
-	19, // 22: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
-	20, // 23: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
-	19, // 24: twinsurge.cluster.FetchResponse.twin:type_name -> twinsurge.cluster.Stamp
-	5,  // 25: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
-	10, // 26: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
-	31, // 27: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
-	27, // 28: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
-	5,  // 29: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
-	19, // 30: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
-	20, // 31: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
-	19, // 32: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
-	19, // 33: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
-	21, // 34: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
-	22, // 35: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
-	23, // 36: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
-	5,  // 37: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
-	20, // 38: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
-	20, // 39: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
-	8,  // 40: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
-	11, // 41: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
-	13, // 42: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
-	15, // 43: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
-	17, // 44: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	4,  // 45: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
-	2,  // 46: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
-	9,  // 47: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
-	12, // 48: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
-	14, // 49: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
-	16, // 50: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
-	18, // 51: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	4,  // 52: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
-	3,  // 53: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
-	47, // [47:54] is the sub-list for method output_type
-	40, // [40:47] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 0: twinsurge.cluster.ProbeRequest.from:type_name -> twinsurge.cluster.Sender
+	8,  // 1: twinsurge.cluster.FoundRequest.from:type_name -> twinsurge.cluster.Sender
+	0,  // 2: twinsurge.cluster.FoundRequest.order:type_name -> twinsurge.cluster.Order
+	1,  // 3: twinsurge.cluster.FoundResponse.stage:type_name -> twinsurge.cluster.Stage
+	24, // 4: twinsurge.cluster.FoundResponse.twin_members:type_name -> twinsurge.cluster.Member
+	28, // 5: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
+	10, // 6: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
+	8,  // 7: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
+	9,  // 8: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
+	9,  // 9: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
+	24, // 10: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
+	31, // 11: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
+	32, // 12: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
+	33, // 13: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
+	4,  // 14: twinsurge.cluster.Report.dial_failures:type_name -> twinsurge.cluster.DialFailure
+	8,  // 15: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
+	13, // 16: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
+	22, // 17: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
+	22, // 18: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
+	9,  // 19: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
+	23, // 20: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
+	23, // 21: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
+	29, // 22: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	8,  // 23: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
+	22, // 24: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
+	23, // 25: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
+	22, // 26: twinsurge.cluster.FetchResponse.twin:type_name -> twinsurge.cluster.Stamp
+	8,  // 27: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
+	13, // 28: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
+	34, // 29: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
+	30, // 30: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
+	8,  // 31: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
+	22, // 32: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
+	23, // 33: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
+	22, // 34: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
+	22, // 35: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
+	24, // 36: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
+	25, // 37: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
+	26, // 38: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
+	8,  // 39: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
+	23, // 40: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
+	23, // 41: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
+	11, // 42: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
+	14, // 43: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
+	16, // 44: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
+	18, // 45: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
+	20, // 46: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
+	7,  // 47: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
+	5,  // 48: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
+	2,  // 49: twinsurge.cluster.Coordinator.Probe:input_type -> twinsurge.cluster.ProbeRequest
+	12, // 50: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
+	15, // 51: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
+	17, // 52: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
+	19, // 53: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
+	21, // 54: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
+	7,  // 55: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
+	6,  // 56: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
+	3,  // 57: twinsurge.cluster.Coordinator.Probe:output_type -> twinsurge.cluster.ProbeResponse
+	50, // [50:58] is the sub-list for method output_type
+	42, // [42:50] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_cluster_cluster_proto_init() }
@@ -2343,14 +2561,14 @@ func file_twinsurge_cluster_cluster_proto_init() {
 	if File_twinsurge_cluster_cluster_proto != nil {
 		return
 	}
-	file_twinsurge_cluster_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_twinsurge_cluster_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_cluster_cluster_proto_rawDesc), len(file_twinsurge_cluster_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

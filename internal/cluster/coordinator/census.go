@@ -96,7 +96,7 @@ func (s *census) plannerReport(r *pb.SyncRequest) planner.Report {
 	return planner.Report{Member: decodeMember(r.Report.GetMember()), Version: r.Report.Following, Cores: int(r.Report.Node.GetCores()),
 		Busy: r.Report.Node.GetMachineBusy(), Stopping: r.Report.Stopping, ReserveUsed: s.reserveUsed(r.Report.Node),
 		RunDelay: time.Duration(r.Report.Node.GetRunDelayMs()) * time.Millisecond, SlowSync: time.Duration(r.Report.Node.GetSlowSyncMs()) * time.Millisecond,
-		Streams: int(r.Report.Node.GetStreams()), Shards: r.Report.Shards, Ranges: r.Report.Ranges}
+		Unreachable: r.Report.Unreachable != "", Streams: int(r.Report.Node.GetStreams()), Shards: r.Report.Shards, Ranges: r.Report.Ranges}
 }
 
 // keptFrom reports whether a silent node's name is kept from a namesake that has been started again. That one

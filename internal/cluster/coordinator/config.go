@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/identity"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
@@ -36,6 +37,8 @@ type Config struct {
 	LostProducts func() []string
 	// Failures describes the node's loops that keep failing. It may be nil.
 	Failures func() []string
+	// DialFailures describes the peers that the node can't connect to. It may be nil.
+	DialFailures func() []*pb.DialFailure
 	// Insisted is the part of Cluster that flags have named. FixSettings stores all
 	// of Cluster, and is nil if that has been done. No view is given out before.
 	Insisted    settings.Values
@@ -62,9 +65,10 @@ type Config struct {
 	EtcdEndpoints []string // the user's own etcd, in place of the embedded one
 	EtcdTLS       TLSFiles // for whichever of the two is in use
 
-	PeerClient *http.Client // reaches the peer ports of both regions
-	PeerScheme string       // "http" if empty
-	Logger     *slog.Logger
+	PeerTransport  http.RoundTripper // reaches the peer ports of both regions
+	ProbeTransport http.RoundTripper // likewise, but opens a new connection for each call
+	PeerScheme     string            // "http" if empty
+	Logger         *slog.Logger
 
 	// OtherVersions describes the peers that the node has lately refused for their version. It may be nil.
 	OtherVersions func() []string
@@ -110,7 +114,6 @@ func (cfg *Config) fillDefaults() error {
 	if cfg.OtherVersions == nil {
 		cfg.OtherVersions = func() []string { return nil }
 	}
-	cfg.PeerClient = cmp.Or(cfg.PeerClient, http.DefaultClient)
 	cfg.PeerScheme = cmp.Or(cfg.PeerScheme, "http")
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	return nil

@@ -12,14 +12,12 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,7 +46,6 @@ type Coordinator struct {
 	boot uint64
 
 	guard *identity.Guard
-	peers *http.Client // goes through the guard
 
 	local, twin *planCache
 	viewChanged signal
@@ -72,6 +69,10 @@ type Coordinator struct {
 	started  time.Time
 	dormancy atomic.Pointer[dormancy]
 
+	// See reach.go.
+	unreachable   atomic.Pointer[string] // why, or empty; nil until the first check has a result
+	callsBackFail atomic.Bool            // no node called this one back in the latest check
+
 	mu         sync.Mutex
 	planner    *pb.Planner        // whom to report to; nil if unknown
 	inTouch    bool               // the planner took the last report
@@ -90,7 +91,7 @@ func New(cfg Config) (*Coordinator, error) {
 	c := &Coordinator{cfg: cfg, log: cfg.Logger, boot: rand.Uint64(), viewChanged: newSignal(), syncNow: newSignal(), callers: map[string]caller{},
 		disputes: map[string]dispute{}, ending: make(chan error, 1), started: time.Now(),
 		self: &pb.Sender{Name: cfg.Self.Name, Region: uint32(cfg.Region), Fingerprint: cfg.Cluster.Fingerprint(), Addr: cfg.Self.PeerAddr}}
-	c.guard, c.peers = cfg.Guard, &http.Client{Transport: cfg.Guard.Transport(cmp.Or(cfg.PeerClient.Transport, http.DefaultTransport))}
+	c.guard = cfg.Guard
 	c.statuses = sharing.Queue[struct{}, *apiv1.Status]{Gap: timing.Beat, LongestGap: timing.Heartbeat, Max: math.MaxInt, Call: c.shareStatus}
 	c.fixed.Store(cfg.FixSettings == nil)
 	c.local = &planCache{cluster: cfg.Cluster, supersedes: laterVersion, changed: c.viewChanged}
@@ -122,6 +123,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.keepDelivering(ctx) })
 	group.Go(func() error { return c.keepSyncing(ctx) })
+	group.Go(func() error { return c.keepCheckingReach(ctx) })
 	group.Go(func() error {
 		select {
 		case err := <-c.ending:

@@ -81,7 +81,7 @@ func (c *Coordinator) checkReady(region event.Region, answer *pb.FoundResponse) 
 func (c *Coordinator) TwinAddrs(ctx context.Context) []string {
 	var reply *pb.InspectResponse
 	if p, _ := c.knownPlanner(); p != nil {
-		reply, _ = call(ctx, timing.Silence, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self})
+		reply, _ = call(ctx, timing.Silence, c.node(p.Name, p.Addr).Inspect, &pb.InspectRequest{From: c.self})
 	}
 	return c.twinAddrs(reply.GetTwinAddr())
 }
@@ -127,7 +127,7 @@ func (s service) Found(ctx context.Context, r *connect.Request[pb.FoundRequest])
 		return connect.NewResponse(t.obey(ctx, r.Msg.Order)), nil
 	}
 	if p, inTouch := c.knownPlanner(); inTouch && !r.Msg.Forwarded {
-		if reply, err := call(ctx, timing.Failover, c.peer(p.Addr).Found, &pb.FoundRequest{From: c.self, Order: r.Msg.Order, Forwarded: true}); err == nil {
+		if reply, err := call(ctx, timing.Failover, c.node(p.Name, p.Addr).Found, &pb.FoundRequest{From: c.self, Order: r.Msg.Order, Forwarded: true}); err == nil {
 			return connect.NewResponse(reply), nil
 		}
 	}

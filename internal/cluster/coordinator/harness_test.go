@@ -127,8 +127,8 @@ func (n *testNode) config() Config {
 	cluster := n.r.cluster
 	cfg := Config{Region: n.r.region, Self: plan.Member{Name: n.name, PeerAddr: n.addr, WANAddr: n.addr}, Cluster: &cluster,
 		Dir: n.dir, Join: n.join, EtcdListen: n.etcd, Report: n.sample, OnView: n.onView, MarkVersion: func(format.Version) error { return nil },
-		PeerClient: &http.Client{Transport: &http.Transport{DialContext: dial}},
-		Logger:     slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
+		PeerTransport: &http.Transport{DialContext: dial}, ProbeTransport: &http.Transport{DialContext: dial, DisableKeepAlives: true},
+		Logger: slog.New(slog.NewTextHandler(n.r.t.Output(), nil)).With("node", n.name)}
 	n.r.tweak(&cfg)
 	cfg.Guard = identity.NewGuard(identity.Badge{Node: cfg.Self.Name, Cluster: n.r.name}, cfg.Logger)
 	return cfg

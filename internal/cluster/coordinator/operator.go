@@ -55,6 +55,9 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 			facts.Planner, facts.SettledAt, facts.Problems = reply.Planner, reply.SettledAt, reply.Problems
 		}
 	}
+	if len(facts.Reports) < len(local.members()) && len(local.members()) <= askEveryone && facts.Planner != "" {
+		c.addUnreachable(ctx, facts.Reports)
+	}
 	c.mu.Lock()
 	facts.NoPlannerBecause = c.waitingFor
 	c.mu.Unlock()
@@ -62,10 +65,24 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	return health.Assess(facts)
 }
 
+// addUnreachable adds the planner's reports of the nodes that run, but take no calls.
+func (c *Coordinator) addUnreachable(ctx context.Context, reports map[string]*pb.Report) {
+	p, _ := c.knownPlanner()
+	if p == nil {
+		return
+	}
+	reply, _ := call(ctx, timing.Heartbeat, c.node(p.Name, p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true})
+	for _, r := range reply.GetReports() {
+		if name := r.GetMember().GetName(); r.Unreachable != "" && reports[name] == nil {
+			reports[name] = r
+		}
+	}
+}
+
 // inspectRegion returns nil for each node that does not answer.
 func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.InspectResponse {
 	if p, _ := c.knownPlanner(); p != nil && (local.plan == nil || len(local.members()) > askEveryone) {
-		if reply, err := call(ctx, 2*timing.Silence, c.peer(p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true}); err == nil && reply.Planner != "" {
+		if reply, err := call(ctx, 2*timing.Silence, c.node(p.Name, p.Addr).Inspect, &pb.InspectRequest{From: c.self, All: true}); err == nil && reply.Planner != "" {
 			return []*pb.InspectResponse{reply}
 		}
 	}
@@ -75,7 +92,7 @@ func (c *Coordinator) inspectRegion(ctx context.Context, local edition) []*pb.In
 		if m.Down {
 			timeout = timing.Heartbeat
 		}
-		reply, _ := call(ctx, timeout, c.peer(m.PeerAddr).Inspect, &pb.InspectRequest{From: c.self})
+		reply, _ := call(ctx, timeout, c.node(m.Name, m.PeerAddr).Inspect, &pb.InspectRequest{From: c.self})
 		return reply
 	}, nil), c.inspect(false))
 }
@@ -86,7 +103,7 @@ func (c *Coordinator) Remove(ctx context.Context, what *apiv1.RemoveNodeRequest)
 	defer cancel()
 	for {
 		if p, _ := c.knownPlanner(); p != nil {
-			reply, err := call(ctx, timing.SlowCall/3, c.peer(p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: what.Name, PlanVersion: what.PlanVersion,
+			reply, err := call(ctx, timing.SlowCall/3, c.node(p.Name, p.Addr).Remove, &pb.RemoveRequest{From: c.self, Name: what.Name, PlanVersion: what.PlanVersion,
 				ExpiresMs: what.ExpiresMs, Have: c.local.latest().stamp})
 			if err == nil {
 				if c.local.latest().plan != nil {

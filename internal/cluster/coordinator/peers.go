@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +27,25 @@ const (
 // options turn compression off: it would cost more CPU than the bytes do.
 var options = connect.WithOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(maxMessageBytes))
 
+// node returns a client for one node. Any other node at that address refuses its calls.
+func (c *Coordinator) node(name, addr string) clusterpbconnect.CoordinatorClient {
+	return c.client(c.guard.TransportTo(name, c.cfg.PeerTransport), addr)
+}
+
+// peer returns a client for whichever node is at an address. That is for searches, which must work
+// when the plans are out of date. If a plan has other nodes there, the connection is not kept.
 func (c *Coordinator) peer(addr string) clusterpbconnect.CoordinatorClient {
-	return clusterpbconnect.NewCoordinatorClient(c.peers, c.cfg.PeerScheme+"://"+addr, options)
+	expected := c.local.latest().namesAt(addr)
+	for _, m := range c.twin.latest().members() {
+		if m.WANAddr == addr {
+			expected = append(expected, m.Name)
+		}
+	}
+	return c.client(c.guard.TransportExpecting(expected, c.cfg.PeerTransport), addr)
+}
+
+func (c *Coordinator) client(t http.RoundTripper, addr string) clusterpbconnect.CoordinatorClient {
+	return clusterpbconnect.NewCoordinatorClient(&http.Client{Transport: t}, c.cfg.PeerScheme+"://"+addr, options)
 }
 
 func call[Request, Response any](ctx context.Context, timeout time.Duration,

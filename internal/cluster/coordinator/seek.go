@@ -202,7 +202,7 @@ func (s *seeker) fetchNewest(ctx context.Context, answers []answer, lineage, ver
 		if a.GetLineage() != lineage || a.GetVersion() <= version {
 			continue
 		}
-		if reply, err := call(ctx, timing.Silence, s.peer(a.addr).Fetch, &pb.FetchRequest{From: s.self}); err == nil {
+		if reply, err := call(ctx, timing.Silence, s.node(a.Name, a.addr).Fetch, &pb.FetchRequest{From: s.self}); err == nil {
 			if p, err := patch(nil, reply.Delta, s.cfg.Cluster); err == nil {
 				newest, version = p, p.Version
 			}

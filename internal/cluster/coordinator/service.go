@@ -37,7 +37,9 @@ func (s service) admit(from *pb.Sender, region event.Region) error {
 	}
 	switch {
 	case from.GetRegion() != uint32(region):
-		return connect.NewError(code, fmt.Errorf("%s is in region %s: --join names nodes of the same region, and --twin nodes of the other", s.c.self.Name, s.c.cfg.Region))
+		err := connect.NewError(code, fmt.Errorf("%s is in region %s: --join names nodes of the same region, and --twin nodes of the other", s.c.self.Name, s.c.cfg.Region))
+		err.Meta().Set("Connection", "close") // the caller may have dialled a name whose address was out of date
+		return err
 	case from.GetFingerprint() != s.c.self.Fingerprint:
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has other settings", s.c.self.Name))
 	}
@@ -79,7 +81,7 @@ func (c *Coordinator) introduce() *pb.HelloResponse {
 		Coordinator: self.Coordinator, RunsEtcd: c.etcdRole.Load().taken()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil)
+	h.Unfit = c.stopping.Load() || time.Now().Before(c.unfitUntil) || c.whyUnreachable() != ""
 	if t := c.term.Load(); t != nil {
 		h.Planner = t.planner
 	} else if c.inTouch && c.planner.Name != c.self.Name {

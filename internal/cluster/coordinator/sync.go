@@ -38,6 +38,7 @@ func (c *Coordinator) ReportNow() { c.syncNow.raise() }
 
 // reportOrSeek returns how long to wait before it is called again.
 func (c *Coordinator) reportOrSeek(ctx context.Context, s *seeker) (time.Duration, error) {
+	c.resignIfUnreachable()
 	size := len(c.local.latest().members())
 	target, _ := c.knownPlanner()
 	if target == nil {
@@ -71,7 +72,7 @@ func (c *Coordinator) sync(ctx context.Context, target *pb.Planner) (settled boo
 		request.Seeds, timeout = c.cfg.Join, timing.Stuck
 		request.FoundingNote = c.cfg.FoundingNote
 	}
-	reply, err := call(ctx, timeout, c.peer(target.GetAddr()).Sync, request)
+	reply, err := call(ctx, timeout, c.node(target.GetName(), target.GetAddr()).Sync, request)
 	if err != nil {
 		return false, err
 	}
@@ -107,6 +108,10 @@ func (c *Coordinator) report() *pb.Report {
 	if c.cfg.Failures != nil {
 		r.Failures = c.cfg.Failures()
 	}
+	if c.cfg.DialFailures != nil {
+		r.DialFailures = c.cfg.DialFailures()
+	}
+	r.Unreachable = c.whyUnreachable()
 	return r
 }
 

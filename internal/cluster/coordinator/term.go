@@ -135,7 +135,7 @@ func (t *term) overtake(ctx context.Context, current edition, ahead *pb.SyncRequ
 	best, theirs := current.plan, ahead.GetLocal()
 	t.c.log.Info("a node has a plan that the planner has not", "holder", ahead.From.GetName(), "theirs", theirs, "ours", current.stamp)
 	if best == nil || theirs.GetLineage() == best.Lineage && theirs.GetVersion() > best.Version {
-		if reply, err := call(ctx, timing.Silence, t.c.peer(ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
+		if reply, err := call(ctx, timing.Silence, t.c.node(ahead.From.GetName(), ahead.From.GetAddr()).Fetch, &pb.FetchRequest{From: t.c.self}); err == nil {
 			if p, err := patch(nil, reply.Delta, t.c.cfg.Cluster); err == nil && (best == nil || !mostlyDown(p) || mostlyDown(best)) {
 				best = p
 			}

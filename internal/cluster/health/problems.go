@@ -38,6 +38,7 @@ func (a *assessment) findProblems() {
 	a.checkStrangers()
 	a.checkDetours()
 	a.checkDisputes()
+	a.checkUnreachable()
 	if a.Plan == nil {
 		a.explainNoPlan()
 	} else {
@@ -81,6 +82,7 @@ func (a *assessment) findProblems() {
 	}
 	a.checkRecords()
 	a.checkCredentials()
+	a.checkDials()
 	a.checkFailures()
 	a.checkOutdatedFlags()
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinsurge/twinsurge/internal/platform/protocol"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -69,19 +68,17 @@ func (g *Guard) Strangers() (refusals []string) {
 	return refusals
 }
 
-// Transport returns one that calls Show and Check.
-func (g *Guard) Transport(next http.RoundTripper) http.RoundTripper {
-	return protocol.CheckedTransport(next,
-		func(r *http.Request) { g.Show(r.Header) },
-		func(answer *http.Response) error { return g.Check(answer.Header) })
-}
-
-// Handler keeps strangers from next, and puts the node's badge on every answer.
+// Handler keeps from next the calls of strangers, and those that are meant for another node. It puts
+// the node's badge on every answer.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		g.Show(w.Header())
 		if err := g.Check(r.Header); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		if wanted := r.Header.Get(headerTo); wanted != "" && wanted != g.own.Node {
+			http.Error(w, (&WrongNodeError{Wanted: wanted, Found: g.own.Node}).Error(), http.StatusMisdirectedRequest)
 			return
 		}
 		next.ServeHTTP(w, r)

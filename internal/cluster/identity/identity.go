@@ -2,6 +2,7 @@
 //
 // Every node is given its cluster's Name in --cluster. Every request to a peer port, and
 // every answer, shows a Badge with that name, and either end refuses any other name.
+// A request may also name the node that it wants, and then any other node refuses it.
 package identity
 
 import (

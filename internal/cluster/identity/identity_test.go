@@ -31,7 +31,7 @@ func guarding(b Badge) *Guard { return NewGuard(b, slog.New(slog.DiscardHandler)
 func get(g *Guard, url string, header http.Header) error {
 	request, _ := http.NewRequest(http.MethodGet, url, nil)
 	request.Header = header
-	answer, err := g.Transport(http.DefaultTransport).RoundTrip(request)
+	answer, err := g.TransportTo("", http.DefaultTransport).RoundTrip(request)
 	if err == nil {
 		answer.Body.Close()
 	}

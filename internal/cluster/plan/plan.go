@@ -65,10 +65,11 @@ type Slowness string
 
 // All but Probation are symptoms that the member shows now.
 const (
-	Stalls    Slowness = "stalls"    // its process is kept from running
-	SlowDisk  Slowness = "disk"      // every sync is slow
-	Lags      Slowness = "lags"      // its replicas trail the other replicas of their ranges
-	Probation Slowness = "probation" // it shows no symptom, but lately did
+	Stalls      Slowness = "stalls"      // its process is kept from running
+	SlowDisk    Slowness = "disk"        // every sync is slow
+	Lags        Slowness = "lags"        // its replicas trail the other replicas of their ranges
+	Unreachable Slowness = "unreachable" // other nodes can't open connections to it
+	Probation   Slowness = "probation"   // it shows no symptom, but lately did
 )
 
 // Ailing reports whether the member is slow now, and so can't be counted on to stand in for another.

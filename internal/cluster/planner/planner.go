@@ -44,6 +44,7 @@ type Report struct {
 	ReserveUsed float64
 	RunDelay    time.Duration // how long its timers have lately waited to run
 	SlowSync    time.Duration // the quickest of its latest syncs, if all were slow
+	Unreachable bool          // other nodes can't open connections to it
 	Streams     int
 	Shards      []*apiv1.ShardStatus
 	Ranges      []*apiv1.RangeCopy

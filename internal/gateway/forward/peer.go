@@ -15,6 +15,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb"
 	"github.com/twinsurge/twinsurge/internal/gateway/relaypb/relaypbconnect"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
+	"github.com/twinsurge/twinsurge/internal/platform/dialer"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/route"
@@ -65,7 +66,8 @@ type Peer struct {
 	Calls    *admission.Budget // those that one client has to itself
 	refusals refusalCache
 	overload *overloadNews
-	answers  atomic.Uint64 // calls that it has answered
+	// silent says that a probe has failed, and that no call has been answered since.
+	silent atomic.Bool
 }
 
 func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
@@ -82,11 +84,11 @@ func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
 	fresh.DisableKeepAlives = true
 
 	dial := func(t *http.Transport) relaypbconnect.RelayClient {
-		return relaypbconnect.NewRelayClient(ps.peerClient(t), url,
+		return relaypbconnect.NewRelayClient(ps.peerClient(name, t), url,
 			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswerBytes))
 	}
 	p.Relay, p.oneOff = dial(p.transport), dial(fresh)
-	p.express = &express.Pool{URL: url, HTTP: ps.peerClient(p.transport), Life: ps.Life}
+	p.express = &express.Pool{URL: url, HTTP: ps.peerClient(name, p.transport), Life: ps.Life}
 	p.appends.deliver = func(parcels []parcel) { go p.deliver(parcels) }
 	gap := localGap
 	if region != ps.Region {
@@ -105,13 +107,13 @@ func (p *Peer) Declared() int64 { return int64(p.cluster.Current().LastDeclared(
 
 // StreamingClient returns a client for calls that are passed on whole, to any node.
 func (ps *Peers) StreamingClient() *http.Client {
-	return ps.peerClient(&http.Transport{DialContext: ps.Dial, TLSClientConfig: ps.Credentials.ForPeers(), DisableCompression: true,
+	return ps.peerClient("", &http.Transport{DialContext: ps.Dial, TLSClientConfig: ps.Credentials.ForPeers(), DisableCompression: true,
 		MaxIdleConnsPerHost: MaxCalls, IdleConnTimeout: idleLimit, TLSHandshakeTimeout: timing.Failover})
 }
 
-func (ps *Peers) peerClient(t http.RoundTripper) *http.Client {
+func (ps *Peers) peerClient(node string, t http.RoundTripper) *http.Client {
 	if ps.Guard != nil {
-		t = ps.Guard(t)
+		t = ps.Guard(node, t)
 	}
 	return &http.Client{Transport: t}
 }
@@ -134,11 +136,13 @@ func Call[Req, Res any](p *Peer, limit time.Duration, req *Req,
 }
 
 // note takes the outcome of a call. A timeout closes no other connection, as a peer that is slow would then have to shake hands too.
+// Nor does the failure of a new connection, since the old ones may be the only way left to the peer.
 func (p *Peer) note(err error) {
+	_, wasNew := errors.AsType[*dialer.NewConnectionError](err)
 	switch {
 	case err == nil || connect.IsWireError(err):
-		p.answers.Add(1)
-	case errors.Is(err, context.DeadlineExceeded):
+		p.silent.Store(false)
+	case wasNew || errors.Is(err, context.DeadlineExceeded):
 		p.Doubt()
 	default:
 		p.closeIdle() // whatever took this connection may have taken them
@@ -174,10 +178,11 @@ func (p *Peer) congested(refused *refusal.Error) *refusal.Error {
 // ErrBadAnswer fails a call whose answer is malformed.
 var ErrBadAnswer = errors.New("a peer's answer doesn't match the question")
 
+// ping probes the peer on a new connection. An outage may have killed the idle connections without a
+// word, so they are closed after one. That waits for a probe to succeed, which shows that they can be replaced.
 func (p *Peer) ping(ctx context.Context) error {
-	answers := p.answers.Load()
 	_, err := p.oneOff.Ping(ctx, connect.NewRequest(&relaypb.PingRequest{}))
-	if err != nil && p.answers.Load() == answers {
+	if wasSilent := p.silent.Swap(err != nil); wasSilent && err == nil {
 		p.closeIdle()
 	}
 	return err

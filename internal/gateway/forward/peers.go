@@ -25,8 +25,9 @@ type Config struct {
 	Credentials *security.Credentials
 	// Dial opens those connections. It may be nil.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// Guard wraps their transports, to keep out other clusters. It may be nil.
-	Guard func(http.RoundTripper) http.RoundTripper
+	// Guard wraps their transports, so that only the named node of this cluster takes a call, or any
+	// node of it if the name is empty. It may be nil.
+	Guard func(node string, t http.RoundTripper) http.RoundTripper
 
 	// AppendHere gives parts to this node's own logs, without blocking.
 	AppendHere func(parts []Part, done func([]Receipt))

@@ -169,6 +169,9 @@ func (r *run) attack(ctx context.Context) error {
 		r.products, r.pingLife = true, shortPingLife
 		flags = append(flags, "--products", strings.Join(record.Products, ","), "--ping-life", r.pingLife.String())
 	}
+	if r.usesNames() {
+		flags = append(flags, "--advertise", "localhost")
+	}
 	if r.Passive {
 		flags = append(flags, "--passive-standby-from", "0")
 		if r.Seed/2%2 == 1 { // so small a standby would otherwise always be cold

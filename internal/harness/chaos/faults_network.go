@@ -127,7 +127,7 @@ func (n *nemesis) partition() (func() error, error) {
 			err = errors.Join(err, control(each).Update(dropping(nil, true, true)))
 		}
 		return err
-	}, errors.Join(err, awaitHeld(all))
+	}, errors.Join(err, awaitEffect(all, faults.TrafficHeld))
 }
 
 func dropping(addresses []string, to, from bool) func(*faults.Faults) {
@@ -141,14 +141,14 @@ func dropping(addresses []string, to, from bool) func(*faults.Faults) {
 	}
 }
 
-// awaitHeld waits until one of the nodes has had traffic held. Which ones do
+// awaitEffect waits until a fault has reached one of the nodes. Which ones it does
 // depends on who dials whom.
-func awaitHeld(nodes []local.Node) error {
+func awaitEffect(nodes []local.Node, effect faults.Effect) error {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmWithin)
 	defer cancel()
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
-		go func() { results <- control(node).Await(ctx, faults.TrafficHeld) }()
+		go func() { results <- control(node).Await(ctx, effect) }()
 	}
 	return <-results
 }

@@ -39,6 +39,8 @@ type listedNode struct {
 }
 
 type listedShard struct {
+	Shard      int
+	Leader     string
 	Voters     []string
 	WaitingFor []string `json:"waiting_for"`
 	Pairing    string

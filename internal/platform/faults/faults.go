@@ -42,6 +42,10 @@ type Faults struct {
 	// node dials to these addresses.
 	DropTo   []string `json:"drop_to,omitempty"`
 	DropFrom []string `json:"drop_from,omitempty"`
+	// Resolver breaks the node's lookups of host names.
+	Resolver Failure `json:"resolver,omitempty"`
+	// NewConnections breaks those that other nodes open to this one. Established ones go on.
+	NewConnections Failure `json:"new_connections,omitempty"`
 }
 
 // An Effect is a way in which a fault reached the node's code.
@@ -49,12 +53,14 @@ type Effect string
 
 // The effects that a node reports.
 const (
-	DiskSlowed  Effect = "disk_slowed"
-	DiskRefused Effect = "disk_refused"
-	SyncFailed  Effect = "sync_failed"
-	ReadFailed  Effect = "read_failed"
-	ClockRead   Effect = "clock_read"
-	TrafficHeld Effect = "traffic_held"
+	DiskSlowed           Effect = "disk_slowed"
+	DiskRefused          Effect = "disk_refused"
+	SyncFailed           Effect = "sync_failed"
+	ReadFailed           Effect = "read_failed"
+	ClockRead            Effect = "clock_read"
+	TrafficHeld          Effect = "traffic_held"
+	LookupFailed         Effect = "lookup_failed"
+	ConnectionTurnedAway Effect = "connection_turned_away"
 )
 
 // An order is the content of the fault file.

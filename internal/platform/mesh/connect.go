@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,6 +32,9 @@ const (
 	headerSettings = "Twinsurge-Settings"
 	headerVersion  = "Twinsurge-Version" // that the receiver must read: see plan.View.Required
 )
+
+// maxRefusalBytes is how much of a refusal's text goes into an error.
+const maxRefusalBytes = 256
 
 func (m *Mesh) address(r route) (string, bool) {
 	if view := m.view.Load(); view != nil {
@@ -79,7 +83,11 @@ func (m *Mesh) dial(r route) (net.Conn, error) {
 		}
 		conn = tls.Client(conn, cfg)
 	}
-	if err := m.upgrade(conn, addr, r); err != nil {
+	err = m.upgrade(conn, addr, r)
+	if m.Dialled != nil {
+		m.Dialled(addr, err)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -124,7 +132,8 @@ func (m *Mesh) upgrade(conn net.Conn, addr string, to route) error {
 		err = m.Guard.Check(response.Header)
 	}
 	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
-		return fmt.Errorf("refused: %s", response.Status)
+		why, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
+		return fmt.Errorf("refused with %s: %s", response.Status, bytes.TrimSpace(why))
 	}
 	return err
 }

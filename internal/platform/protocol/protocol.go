@@ -153,29 +153,21 @@ func (g *Gate) Refusals(upgraded ...string) []string {
 }
 
 // Transport returns one that calls Mark and Check.
-func (g *Gate) Transport(next http.RoundTripper) http.RoundTripper {
-	return CheckedTransport(next, g.Mark, g.Check)
-}
-
-// CheckedTransport marks a copy of each request, and fails a call whose answer check refuses.
-func CheckedTransport(next http.RoundTripper, mark func(*http.Request), check func(*http.Response) error) http.RoundTripper {
-	return &transport{next, mark, check}
-}
+func (g *Gate) Transport(next http.RoundTripper) http.RoundTripper { return &transport{g, next} }
 
 type transport struct {
-	next  http.RoundTripper
-	mark  func(*http.Request)
-	check func(*http.Response) error
+	gate *Gate
+	next http.RoundTripper
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
-	t.mark(r)
+	t.gate.Mark(r)
 	answer, err := t.next.RoundTrip(r)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.check(answer); err != nil {
+	if err := t.gate.Check(answer); err != nil {
 		answer.Body.Close()
 		return nil, err
 	}

@@ -47,6 +47,8 @@ const (
 	CoordinatorCompareProcedure = "/twinsurge.cluster.Coordinator/Compare"
 	// CoordinatorFoundProcedure is the fully-qualified name of the Coordinator's Found RPC.
 	CoordinatorFoundProcedure = "/twinsurge.cluster.Coordinator/Found"
+	// CoordinatorProbeProcedure is the fully-qualified name of the Coordinator's Probe RPC.
+	CoordinatorProbeProcedure = "/twinsurge.cluster.Coordinator/Probe"
 )
 
 // CoordinatorClient is a client for the twinsurge.cluster.Coordinator service.
@@ -65,6 +67,8 @@ type CoordinatorClient interface {
 	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
 	// Asks whether a region of either side has data, and may order its first plan.
 	Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error)
+	// Finds out whether a node takes new connections.
+	Probe(context.Context, *connect.Request[clusterpb.ProbeRequest]) (*connect.Response[clusterpb.ProbeResponse], error)
 }
 
 // NewCoordinatorClient constructs a client for the twinsurge.cluster.Coordinator service. By
@@ -120,6 +124,12 @@ func NewCoordinatorClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(coordinatorMethods.ByName("Found")),
 			connect.WithClientOptions(opts...),
 		),
+		probe: connect.NewClient[clusterpb.ProbeRequest, clusterpb.ProbeResponse](
+			httpClient,
+			baseURL+CoordinatorProbeProcedure,
+			connect.WithSchema(coordinatorMethods.ByName("Probe")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -132,6 +142,7 @@ type coordinatorClient struct {
 	remove  *connect.Client[clusterpb.RemoveRequest, clusterpb.RemoveResponse]
 	compare *connect.Client[clusterpb.Declaration, clusterpb.Declaration]
 	found   *connect.Client[clusterpb.FoundRequest, clusterpb.FoundResponse]
+	probe   *connect.Client[clusterpb.ProbeRequest, clusterpb.ProbeResponse]
 }
 
 // Hello calls twinsurge.cluster.Coordinator.Hello.
@@ -169,6 +180,11 @@ func (c *coordinatorClient) Found(ctx context.Context, req *connect.Request[clus
 	return c.found.CallUnary(ctx, req)
 }
 
+// Probe calls twinsurge.cluster.Coordinator.Probe.
+func (c *coordinatorClient) Probe(ctx context.Context, req *connect.Request[clusterpb.ProbeRequest]) (*connect.Response[clusterpb.ProbeResponse], error) {
+	return c.probe.CallUnary(ctx, req)
+}
+
 // CoordinatorHandler is an implementation of the twinsurge.cluster.Coordinator service.
 type CoordinatorHandler interface {
 	// Finds the planner, or whoever should become it.
@@ -185,6 +201,8 @@ type CoordinatorHandler interface {
 	Compare(context.Context, *connect.Request[clusterpb.Declaration]) (*connect.Response[clusterpb.Declaration], error)
 	// Asks whether a region of either side has data, and may order its first plan.
 	Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error)
+	// Finds out whether a node takes new connections.
+	Probe(context.Context, *connect.Request[clusterpb.ProbeRequest]) (*connect.Response[clusterpb.ProbeResponse], error)
 }
 
 // NewCoordinatorHandler builds an HTTP handler from the service implementation. It returns the path
@@ -236,6 +254,12 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 		connect.WithSchema(coordinatorMethods.ByName("Found")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorProbeHandler := connect.NewUnaryHandler(
+		CoordinatorProbeProcedure,
+		svc.Probe,
+		connect.WithSchema(coordinatorMethods.ByName("Probe")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsurge.cluster.Coordinator/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CoordinatorHelloProcedure:
@@ -252,6 +276,8 @@ func NewCoordinatorHandler(svc CoordinatorHandler, opts ...connect.HandlerOption
 			coordinatorCompareHandler.ServeHTTP(w, r)
 		case CoordinatorFoundProcedure:
 			coordinatorFoundHandler.ServeHTTP(w, r)
+		case CoordinatorProbeProcedure:
+			coordinatorProbeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -287,4 +313,8 @@ func (UnimplementedCoordinatorHandler) Compare(context.Context, *connect.Request
 
 func (UnimplementedCoordinatorHandler) Found(context.Context, *connect.Request[clusterpb.FoundRequest]) (*connect.Response[clusterpb.FoundResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Found is not implemented"))
+}
+
+func (UnimplementedCoordinatorHandler) Probe(context.Context, *connect.Request[clusterpb.ProbeRequest]) (*connect.Response[clusterpb.ProbeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.cluster.Coordinator.Probe is not implemented"))
 }
