@@ -13,6 +13,7 @@ import (
 	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 	"github.com/twinsurge/twinsurge/internal/cluster/health"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -61,8 +62,29 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	c.mu.Lock()
 	facts.NoPlannerBecause = c.waitingFor
 	c.mu.Unlock()
+	facts.JustStarted = time.Since(c.started) < timing.Gone
+	facts.TwinAnswers = facts.JustStarted && facts.AwaitsTwin() && c.twinAnswers(ctx)
+	facts.Calling = c.callersWithin(2 * planner.Interval(len(local.members())))
 	facts.Now, facts.Cluster = time.Now(), c.guard.Badge().Cluster.String()
 	return health.Assess(facts)
+}
+
+func (c *Coordinator) twinAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.LinkSilence)
+	defer cancel()
+	answered := func(s sighting) bool { return s.node != "" }
+	return slices.ContainsFunc(c.survey(ctx, c.twinAddrs(""), answered), answered)
+}
+
+// callersWithin names the nodes that have asked this one for a planner within that time.
+func (c *Coordinator) callersWithin(d time.Duration) map[string]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	names := map[string]bool{}
+	for name, k := range c.callers {
+		names[name] = time.Since(k.at) < d
+	}
+	return names
 }
 
 // addUnreachable adds the planner's reports of the nodes that run, but take no calls.

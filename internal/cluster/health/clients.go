@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	pb "github.com/twinsurge/twinsurge/internal/cluster/clusterpb"
 )
 
 // refusedLatelyMs is for how long after its last refusal a client counts as being refused.
@@ -21,8 +23,17 @@ func (a *assessment) checkClients() {
 	}
 	distinct := func(names []string) string { return list(slices.Compact(slices.Sorted(slices.Values(names)))) }
 	clients := slices.Sorted(maps.Keys(resources))
-	for _, c := range clients[:min(len(clients), maxListed)] {
-		a.add(notice, fmt.Sprintf("%s has used up its share of %s, and is being refused at %s", c, distinct(resources[c]), distinct(nodes[c])),
-			"clients that ask for less are still served; slow this one down or revoke its token, or add nodes if its load is wanted")
+	advice := "clients that ask for less are still served; slow this one down, or add nodes if its load is wanted"
+	if a.requestsMayPileUp() {
+		advice = "mend the other problems first: requests pile up while a node or a log is out of reach, so the client may be asking no more than usual"
 	}
+	for _, c := range clients[:min(len(clients), maxListed)] {
+		a.add(notice, fmt.Sprintf("%s has used up its share of %s, and is being refused at %s", c, distinct(resources[c]), distinct(nodes[c])), advice)
+	}
+}
+
+// requestsMayPileUp reports whether a fault could make a light client look like a heavy one.
+func (a *assessment) requestsMayPileUp() bool {
+	failing, _, _ := a.dialFailures(func(f *pb.DialFailure) bool { return !f.OnlyLookup })
+	return a.severity == unavailable || len(failing) > 0
 }

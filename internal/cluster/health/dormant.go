@@ -66,6 +66,9 @@ func (a *assessment) adviseSurvivor() string {
 // adviseAlone offers a resume only if every log would obey one.
 func (a *assessment) adviseAlone() string {
 	advice := fmt.Sprintf("restore the link, or start %s", a.Region.Twin())
+	if a.twinIsAboutToAnswer() {
+		return fmt.Sprintf("wait: %s is running, and answers once its own logs have leaders", a.Region.Twin())
+	}
 	var awaited []string
 	for _, s := range a.status.Shards {
 		if !led(s) || dormant(s) && !s.Resumable && len(s.ResumeAwaits) == 0 {

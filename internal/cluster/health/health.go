@@ -40,10 +40,25 @@ type Facts struct {
 	OtherVersions []string // and the nodes and witnesses of other versions
 	AwaitsRefill  bool     // the region is on empty directories, and its twin has data
 
+	// These tell a passing state from a lasting one: see advice.go.
+	JustStarted bool            // the node that gathers the facts started within timing.Gone
+	TwinAnswers bool            // a node of the other region answers; found out only if JustStarted and AwaitsTwin
+	Calling     map[string]bool // the nodes that have lately asked this one for a planner
+
 	Planner          string // empty if none answered
 	NoPlannerBecause string
 	SettledAt        uint64           // the version that the planner found settled
 	Problems         []*apiv1.Problem // the planner's own
+}
+
+// AwaitsTwin reports whether a log has restarted, and has yet to hear from the other region.
+func (f Facts) AwaitsTwin() bool {
+	for _, r := range f.Reports {
+		if slices.ContainsFunc(r.GetShards(), func(s *apiv1.ShardStatus) bool { return led(s) && (dormant(s) || s.PricingMuted || s.Unconfirmed) }) {
+			return true
+		}
+	}
+	return false
 }
 
 type assessment struct {

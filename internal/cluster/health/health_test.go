@@ -81,6 +81,8 @@ func TestProblems(t *testing.T) {
 		{"unavailable", "waiting for a", "twinsurge region abandon a", func(f *Facts) {
 			delete(f.Reports, "a")
 			f.Reports["c"].Shards[0].WaitingFor = []string{"a"}
+			f.Reports["b"].Shards[0].ClosedMs -= 30_000
+			f.Reports["c"].Shards[0].ClosedMs -= 30_000
 		}},
 		{"unavailable", "are up (a)", "election is under way", func(f *Facts) {
 			leader(f).Role = "follower"

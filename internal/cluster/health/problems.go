@@ -158,7 +158,7 @@ func (a *assessment) checkLogs() {
 		nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 		if down := slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return a.Reports[n] != nil }); len(down) > 0 {
 			a.add(unavailable, fmt.Sprintf("%s: waiting for %s, which may hold acknowledged events that no other node has", named, list(down)),
-				fmt.Sprintf("start %s; if gone for good, `twinsurge region abandon %s` goes on without, and loses any such events", list(down), strings.Join(down, " ")))
+				a.adviseOnMissing(down, waiting))
 		} else if slices.ContainsFunc(waiting, func(s *apiv1.ShardStatus) bool { return len(s.LaterHistoryOn) == 0 }) { // else see checkHistories
 			a.add(unavailable, fmt.Sprintf("%s: no leader yet, though the nodes that it needs are up (%s)", named, list(nodes)),
 				"an election is under way, or they are too busy to answer; if this lasts, look at their load, disks and logs")
@@ -166,19 +166,20 @@ func (a *assessment) checkLogs() {
 	}
 	if bereft, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.LostEntries }); bereft != nil {
 		a.add(unavailable, named+": entries were committed that no replica holds any more",
-			fmt.Sprintf("start any node that is down, or bring back a later copy of a disk; failing that, `twinsurge region abandon --lost-entries --region %s` goes on without them, and loses their events", a.Region))
+			"start any node that is down, or bring back a later copy of a disk"+
+				a.afterTheStart(fmt.Sprintf("; failing that, `twinsurge region abandon --lost-entries --region %s` goes on without them, and loses their events", a.Region)))
 	}
 	if alone, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && s.AheadAlone != "" }); alone != nil {
 		a.add(unavailable, fmt.Sprintf("%s: the disk of %s is ahead of every checkpoint of some ranges that it has heard of", named, alone[0].AheadAlone),
-			fmt.Sprintf("after a restart this passes once the nodes have found their checkpoints, so start any that is down; keep that disk, which may be the only one with acknowledged events; "+
-				"only if the whole region was meant to go back to a backup, give %s its backup too, and any other node that missed it; "+
-				"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region may then need a rebuild", alone[0].AheadAlone, a.Region))
+			"after a restart this passes once the nodes have found their checkpoints, so start any that is down; keep that disk, which may be the only one with acknowledged events"+
+				a.afterTheStart(fmt.Sprintf("; only if the whole region was meant to go back to a backup, give %s its backup too, and any other node that missed it; "+
+					"failing that, `twinsurge region abandon --lost-entries --region %s` goes on from that disk, and the region may then need a rebuild", alone[0].AheadAlone, a.Region)))
 	}
 	unexplained := func(s *apiv1.ShardStatus) bool {
 		return len(s.WaitingFor) == 0 && !s.LostEntries && s.AheadAlone == "" && !a.handingOver(s)
 	}
 	if leaderless, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !led(s) && unexplained(s) }); leaderless != nil {
-		a.add(unavailable, named+": no leader", "an election takes a second or two; if this lasts, start the nodes that are down; if every copy of a log is gone, empty all disks and run `twinsurge region rebuild`")
+		a.add(unavailable, named+": no leader", a.adviseOnLeaderless(leaderless))
 	}
 	if full, named := a.shardsWhere((*apiv1.ShardStatus).GetNoRoomToMerge); full != nil {
 		a.add(degraded, fmt.Sprintf("%s: %s has no room for the backlog from %s, so reads stay partial", named, full[0].Node, a.Region.Twin()),
@@ -218,7 +219,8 @@ func (a *assessment) checkPairing() {
 	}
 	if muted, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.PricingMuted }); muted != nil && !a.status.Dormant {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as this region was wholly down and has not heard from %s since", named, twin),
-			fmt.Sprintf("that takes the link, and a running log in %s: see its status; or, if %[1]s took nothing over meanwhile, `twinsurge region resume %s`", twin, a.Region))
+			fmt.Sprintf("that takes the link, and a running log in %s: see its status", twin)+
+				a.orResume(fmt.Sprintf("; or, if %s took nothing over meanwhile, `twinsurge region resume %s`", twin, a.Region)))
 	}
 	if early, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.EpochWaitMs > 0 }); early != nil {
 		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as their epochs have risen faster than the clock", named),
@@ -230,8 +232,9 @@ func (a *assessment) checkPairing() {
 func (a *assessment) checkConfirmed() {
 	if held, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return led(s) && s.Unconfirmed && !s.PricingMuted && !dormant(s) }); held != nil {
 		a.add(degraded, fmt.Sprintf("%s: scans of the history wait, and so does the Kafka sink, as only %s can tell whether this region came back with all its prices", named, a.Region.Twin()),
-			fmt.Sprintf("that ends once %s is heard or rebuilt; if every node restarted on its latest disk and none was abandoned, `twinsurge region resume %s --latest-disks` ends it now, "+
-				"or else it lasts for --price-history; reads and streams have the prices meanwhile", a.Region.Twin(), a.Region))
+			fmt.Sprintf("that ends once %s is heard or rebuilt", a.Region.Twin())+
+				a.orResume(fmt.Sprintf("; if every node restarted on its latest disk and none was abandoned, `twinsurge region resume %s --latest-disks` ends it now, "+
+					"or else it lasts for --price-history", a.Region))+"; reads and streams have the prices meanwhile")
 	}
 }
 
@@ -375,7 +378,7 @@ func (a *assessment) checkLag() {
 			return
 		}
 		advice := fmt.Sprintf("restore the link, and both regions catch up by themselves; if the link is up, see whether a log in %s is waiting or dormant", twin)
-		if left, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !s.KeepsTwinZones && !s.Added }); left != nil {
+		if left, _ := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return !s.KeepsTwinZones && !s.Added }); left != nil && a.twinSeemsGone() {
 			advice += fmt.Sprintf("; if %s is dead, `twinsurge region takeover` prices its zones here", twin)
 		}
 		a.add(degraded, fmt.Sprintf("events from %s are %v behind, so reads are partial: the link is cut or still draining; %s are waiting to go there",

@@ -9,11 +9,7 @@ import (
 // checkWitness leaves a region healthy only if a dead one would be taken over, unless the witness is still being brought in.
 func (a *assessment) checkWitness() {
 	twin := a.Region.Twin()
-	if silent, named := a.shardsWhere(func(s *apiv1.ShardStatus) bool { return s.Unsupported && !s.PricingMuted }); silent != nil {
-		a.add(degraded, fmt.Sprintf("%s: no multipliers are published, as neither %s nor the witness answers, and %[2]s may have taken over", named, twin),
-			fmt.Sprintf("restore the link to either; or stop the witness, and run `twinsurge region resume %s --witness-stopped` if %s has taken nothing over, "+
-				"or `twinsurge region takeover --witness-stopped` only if it is dead", a.Region, twin))
-	}
+	a.checkSupport()
 	if borrowed, named := a.shardsWhere((*apiv1.ShardStatus).GetBorrowedZones); borrowed != nil {
 		a.add(degraded, fmt.Sprintf("%s: the zones of %s are priced here, as it was silent", named, twin),
 			fmt.Sprintf("they go home by themselves once %s has been back for some seconds, and has caught up", twin))
