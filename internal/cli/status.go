@@ -179,7 +179,7 @@ func oldestCheckpoint(s *apiv1.Status) string {
 func printNodes(out io.Writer, s *apiv1.Status) {
 	t := newTable(out, "NODE", "STATE", "RANGES", "MEMORY", "DISK USED", "DISK FREE", "URL")
 	for _, n := range s.Nodes {
-		state := either(n.Up, "up", "DOWN") + either(n.Draining, ", draining", "") + either(n.Slow == "probation", ", on probation", either(n.Slow != "", ", SLOW", "")) +
+		state := either(n.Up, "up", "DOWN") + either(n.Draining, ", draining", "") + either(n.Slow == "probation", ", on probation", either(n.Slow == "unreachable", ", UNREACHABLE", either(n.Slow != "", ", SLOW", ""))) +
 			either(n.SpeedPercent > 0, fmt.Sprintf(", speed %d%%", n.SpeedPercent), "")
 		t.row(n.Name, state, operator.Serving(s, n.Name), size(n.RssBytes), size(n.DiskUsedBytes), size(n.DiskFreeBytes), n.Url)
 	}
