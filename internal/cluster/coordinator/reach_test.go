@@ -22,7 +22,7 @@ type firewall struct {
 	conns  sync.Map // each connection's address
 }
 
-func regionBehind(t *testing.T, f *firewall) *testRegion {
+func regionBehind(t *testing.T, f *firewall, ownEtcd bool) *testRegion {
 	t.Parallel()
 	r := newTestRegion(t, event.East, 3)
 	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -35,7 +35,14 @@ func regionBehind(t *testing.T, f *firewall) *testRegion {
 		}
 		return conn, err
 	}
+	endpoint := freeAddr(t)
+	if ownEtcd {
+		startEtcd(t, endpoint)
+	}
 	r.tweak = func(cfg *Config) {
+		if ownEtcd {
+			cfg.EtcdListen, cfg.EtcdEndpoints = "", []string{endpoint}
+		}
 		cfg.PeerTransport, cfg.ProbeTransport = &http.Transport{DialContext: dial}, &http.Transport{DialContext: dial, DisableKeepAlives: true}
 	}
 	r.found(r.nodes...)
@@ -51,10 +58,11 @@ func (f *firewall) breakConnectionsTo(addr string) {
 }
 
 func TestAnUnreachableNodeGivesWay(t *testing.T) {
-	for _, victim := range []string{"a follower", "the planner"} {
+	t.Parallel()
+	for _, victim := range []string{"a follower", "the planner", "the planner, with the user's etcd"} {
 		t.Run(victim, func(t *testing.T) {
 			var f firewall
-			r := regionBehind(t, &f)
+			r := regionBehind(t, &f, strings.HasSuffix(victim, "etcd"))
 			bad, others := split(r.nodes)
 			if victim == "a follower" {
 				bad, others[0] = others[0], bad
@@ -87,7 +95,7 @@ func TestAnUnreachableNodeGivesWay(t *testing.T) {
 
 func TestANodeThatStartsUnreachableIsNeverReady(t *testing.T) {
 	var f firewall
-	r := regionBehind(t, &f)
+	r := regionBehind(t, &f, false)
 	_, others := split(r.nodes)
 	bad := others[0]
 	stop(bad)
@@ -103,7 +111,7 @@ func TestANodeThatStartsUnreachableIsNeverReady(t *testing.T) {
 
 func TestWhenNoNodeTakesNewConnectionsAllStayReady(t *testing.T) {
 	var f firewall
-	r := regionBehind(t, &f)
+	r := regionBehind(t, &f, false)
 	for _, n := range r.nodes {
 		r.await("a first check", func() bool { return n.Reachable() == nil })
 	}
