@@ -39,8 +39,14 @@ func init() {
 // refusedAsOld runs a program that the nodes must tell to upgrade.
 func (r *rides) refusedAsOld(program string, args ...string) {
 	r.t.Helper()
+	r.exitsWith("upgrade the program", program, args...)
+}
+
+// exitsWith has a deadline, since a source that is not refused runs for ever.
+func (r *rides) exitsWith(words, program string, args ...string) {
+	r.t.Helper()
 	out, err := exec.CommandContext(r.cluster.patiently(), program, args...).CombinedOutput()
-	must(r.t, unless(err != nil && strings.Contains(string(out), "upgrade the program"), "it ends with %v:\n%s", err, out))
+	must(r.t, unless(err != nil && strings.Contains(string(out), words), "it ends with %v:\n%s", err, out))
 }
 
 // respelt returns records whose identities version 4 spells differently from later versions.
@@ -106,13 +112,13 @@ func TestProgramsBeforeVersion5CountNothingAgain(t *testing.T) {
 			r.writeLines(r.respelt(0, 5))
 			r.readBy(5, r.source("--mapping", mapping))
 			wrong := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping)}
-			fails(t, "--distinct-from", mirror.sourceArgs(wrong...)...)
+			mirror.exitsWith("--distinct-from", binary, mirror.sourceArgs(wrong...)...)
 			mirror.writeLines("not JSON\n")
 			old := mirror.sourceOf(v4, wrong...)
 			mirror.committed((&pipeline{cluster: c}).group(east))
 			mirror.writeLines(r.respelt(0, 5))
 			must(t, unless(old.Wait() != nil, "version 4 went on"))
-			fails(t, "--distinct-from", mirror.sourceArgs(wrong...)...) // its offset is no sign that it was checked
+			mirror.exitsWith("--distinct-from", binary, mirror.sourceArgs(wrong...)...) // its offset is no sign that it was checked
 			r.counted(5)
 		},
 		"version 4 is refused at a mirror": func(t *testing.T) { // CONN-2601, CONN-2602
@@ -122,7 +128,7 @@ func TestProgramsBeforeVersion5CountNothingAgain(t *testing.T) {
 			r.readBy(5, original)
 			// A source that exits at its mapping has drawn the mirror's boundaries. So version 4 asks the
 			// nodes nothing before it stores its scheme in Kafka, and passes a dead letter.
-			fails(t, "--distinct-from", mirror.sourceArgs()...)
+			mirror.exitsWith("--distinct-from", binary, mirror.sourceArgs()...)
 			mirror.writeLines("not JSON\n")
 			old := mirror.sourceOf(v4, "--mapping", mapping)
 			mirror.committed((&pipeline{cluster: byFields}).group(east))
