@@ -77,12 +77,18 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			must(t, unless(got == 5, "only version 4's five requests have a fare of a cent, and they add up to %d", got))
 		},
 		"unchecked copies of a file with fares": func(t *testing.T) { // CONN-2452
-			r := begin(t)
+			r, c := begin(t), startUpgradable(t, old) // since only old nodes keep no digest of each event
+			r.cluster = c
 			send := func(text string) []string {
 				mapping := fileWith(t, "m.yaml", plain+"identity: {source: cell, seq: n, name: unchecked, unchecked: true}")
 				return []string{"send", fileWith(t, "rides.ndjson", text), "--dir", c.dir, "--mapping", mapping, "--region", east}
 			}
 			must(t, daemon(t, old, send(lines(r, 0, 5))...).Wait())
+			r.counted(5)
+			nodes := append(c.names(east), c.names(west)...)
+			c.kill(nodes...)
+			c.start(nodes...)
+			c.waitUntilHealthy()
 			run(t, send(lines(r, 0, 9))...)
 			r.counted(9)
 			fails(t, "already sent other events", send(strings.ReplaceAll(lines(r, 0, 9), `"fare": 1`, `"fare": 2`))...)
