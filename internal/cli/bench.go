@@ -58,7 +58,7 @@ a missed target is only reported. docs/reference/bench.md says how each measure 
 		}
 		return reportBench(cmd, []*bench.Record{record}, *asJSON)
 	}
-	cmd.AddCommand(newBenchMergeCommand(), newBenchCityCommand())
+	cmd.AddCommand(newBenchMergeCommand(), newBenchCityCommand(), newBenchNeighbourCommand())
 	return cmd
 }
 
@@ -96,11 +96,11 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 
 func (f *benchFlags) declarePlace(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.IntVar(&f.Nodes, "nodes", 3, "own cluster: nodes in each region; 9 in kill-domain")
+	flags.IntVar(&f.Nodes, "nodes", 3, "own cluster: nodes in each region; 9 in kill-domain, and one for every two --node-cores in slow-hosts")
 	flags.StringVar(&f.Dir, "dir", "", "own cluster: where to make its directory (default: the temporary one)")
 	flags.BoolVar(&f.Keep, "keep", false, "own cluster: leave its data and logs")
 	flags.StringArrayVar(&f.NodeFlags, "node-flag", nil, "own cluster: a flag for every node, such as --node-flag=--shards=8")
-	flags.StringVar(&f.NodeCores, "node-cores", "", "own cluster: the cores that all nodes share, such as 0-3; needs Linux's taskset")
+	flags.StringVar(&f.NodeCores, "node-cores", "", "own cluster: the cores that all nodes share, such as 0-3, or in slow-hosts divide; needs Linux's taskset")
 	flags.StringSliceVar(&f.URLs[0], "east", nil, "URLs of a few nodes in the east")
 	flags.StringSliceVar(&f.URLs[1], "west", nil, "URLs of a few nodes in the west")
 	flags.StringVar(&f.caFile, "ca", "", "the certificate that signed the nodes' own (a token comes from $TWINSURGE_TOKEN)")
@@ -125,6 +125,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 	}
 	if f.Scenario == bench.KillDomain && !flags.Changed("nodes") {
 		f.Nodes = bench.DomainNodes
+	}
+	if f.Scenario == bench.SlowHosts && !flags.Changed("nodes") {
+		f.Nodes = 0 // by the number of cores
 	}
 	if f.Scenario == bench.LongCut && !flags.Changed("fault-for") {
 		if f.FaultFor, _ = flags.GetDuration("cut"); f.FaultFor == 0 && flags.Changed("duration") {
@@ -188,6 +191,21 @@ func newBenchMergeCommand() *cobra.Command {
 	return cmd
 }
 
+func newBenchNeighbourCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:    "neighbour",
+		Short:  "Take a share of a core until standard input ends; the slow-hosts scenario runs this",
+		Args:   cobra.NoArgs,
+		Hidden: true,
+	}
+	var n bench.Neighbour
+	cmd.Flags().IntVar(&n.Host, "host", 0, "this host's number, from 0")
+	cmd.Flags().IntVar(&n.Hosts, "hosts", 1, "how many hosts there are")
+	cmd.Flags().Uint64Var(&n.Seed, "seed", 0, "decides which hosts are the slowest at each time")
+	cmd.Run = func(cmd *cobra.Command, _ []string) { n.Run(cmd.Context(), cmd.InOrStdin()) }
+	return cmd
+}
+
 func reportBench(cmd *cobra.Command, records []*bench.Record, asJSON bool) error {
 	fmt.Fprintln(cmd.ErrOrStderr(), "       recounting")
 	report, err := bench.Merge(records)
@@ -206,7 +224,8 @@ func printBench(out io.Writer, r *bench.Report) {
 		r.EventsPerS, r.Seconds, r.ServerCores, r.EventsPerCPUS, r.SenderCores, r.SenderLagP99)
 	fmt.Fprintf(out, "%d MiB of memory, %d MiB of disk; for each event, %.1f bytes of state a copy and %.1f between regions\n",
 		r.RSS>>20, r.Disk>>20, r.StateBytesPerEvent, r.WANBytesPerEvent)
-	fmt.Fprintf(out, "%.0f cells read a second\n", r.CellsReadPerS)
+	fmt.Fprintf(out, "%.0f cells read a second; of %d reads, %d failed and %d were partial (together %.3f%% in the worst 10 s)\n",
+		r.CellsReadPerS, r.ReadsDue, r.ReadsFailed, r.ReadsPartial, 100*r.BadReadShare)
 	fmt.Fprintf(out, "%d events recounted, %d cells checked in both regions, %d wrong\n", r.EventsChecked, r.CellsChecked, r.Wrong)
 	for _, refusal := range r.Refusals {
 		fmt.Fprintln(out, "refused:", refusal)

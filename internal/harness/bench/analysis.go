@@ -41,6 +41,7 @@ func (a *analysis) report() *Report {
 	r := &Report{Load: a.Load, Figures: a.figures(0, len(a.Slots)), EpochChanges: a.EpochChanges, FillPerS: math.Round(a.FillRate), Failures: a.Failures, Refusals: a.Refusals}
 	r.Cells = a.Load.spec(time.Time{}).Cells
 	r.AddS, r.RemoveS, r.RestartS = a.Add.Seconds(), a.Remove.Seconds(), a.Restart.Seconds()
+	r.ReadsRefused, r.NeighbourShare = a.ReadsRefused, a.NeighbourShare
 	r.SenderCores = ratio(a.SenderCPU, r.Seconds)
 	for from := 0; from < len(a.Slots); from += 2 {
 		r.Series = append(r.Series, a.figures(from, min(from+2, len(a.Slots))))
@@ -130,11 +131,34 @@ func (a *analysis) figures(from, to int) Figures {
 		acked, f.EventsShed = acked+float64(a.Slots[i].Acked), f.EventsShed+a.Slots[i].Shed
 		f.OfferedPerS += a.Load.rate() * a.Schedule.Factor(a.span(i, i+1).From) / float64(to-from)
 	}
+	f.ReadsDue, f.ReadsFailed, f.ReadsPartial = a.countReads(from, to)
+	for first := from; first < max(from+1, to-1); first++ {
+		if due, failed, partial := a.countReads(first, min(first+2, to)); due > 0 {
+			f.BadReadShare = max(f.BadReadShare, float64(failed+partial)/float64(due))
+		}
+	}
 	cpu, wan := a.addUsage(&f, span)
 	f.OfferedPerS, f.EventsPerS, f.EventsPerCPUS = math.Round(f.OfferedPerS), math.Round(ratio(acked, f.Seconds)), math.Round(ratio(acked, cpu))
 	f.CellsReadPerS = math.Round(ratio(cellsRead, f.Seconds))
 	f.ServerCores, f.WANBytesPerEvent = ratio(cpu, f.Seconds), ratio(wan, acked)
 	return f
+}
+
+// countReads counts the load's reads that were due in some slots.
+func (a *analysis) countReads(from, to int) (due, failed, partial int64) {
+	for _, slot := range a.Slots[from:max(from, to)] {
+		for _, name := range []metric{readTime, strayReadTime, manyReadTime, mapReadTime} {
+			for _, bar := range slot.Times[name] {
+				if due += bar[1]; bar[0] > histogramLimit/2 { // a bar is named by the lowest value that it holds
+					failed += bar[1]
+				}
+			}
+		}
+		for _, bar := range slot.Times[partialReadTime] {
+			partial += bar[1]
+		}
+	}
+	return due, failed, partial
 }
 
 // inCut names what stands in for a metric during a cut and its drain, if anything does.

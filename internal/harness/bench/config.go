@@ -18,6 +18,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
+	"github.com/twinsurge/twinsurge/internal/harness/local"
 )
 
 // The scenarios.
@@ -33,10 +34,11 @@ const (
 	FreezeNode  = "freeze-node"
 	KillRegion  = "kill-region"
 	Overload    = "overload"
+	SlowHosts   = "slow-hosts"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload}
+var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, SlowHosts}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -119,11 +121,15 @@ func (c *Config) check() error {
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
 		return errors.New("reads can't be negative, and clients and steps must be positive")
 	case len(c.Steps) > 0 && (!c.calm() || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
-		return fmt.Errorf("steps need the steady scenario or the rush, and a duration that gives each a multiple of %v", worstOf)
+		return fmt.Errorf("steps need the scenario steady, rush or slow-hosts, and a duration that gives each a multiple of %v", worstOf)
 	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
 		return errors.New("give addresses in both regions, with --east and --west")
+	case !c.remote() && c.Nodes != 0 && c.Nodes < local.DefaultNodes: // such a cluster would never become ready
+		return fmt.Errorf("--nodes must be at least %d", local.DefaultNodes)
 	case c.Scenario == KillDomain && (c.remote() || c.Nodes < DomainNodes):
 		return fmt.Errorf("kill-domain needs a cluster of its own, with --nodes of %d or more", DomainNodes)
+	case c.Scenario == SlowHosts && (c.remote() || c.NodeCores == "" || c.Reads == 0):
+		return errors.New("slow-hosts needs reads, and a cluster of its own with --node-cores")
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("parts are numbered from 0 to %d", c.Parts-1)
 	case c.Parts > 1 && (!c.remote() || c.StartAt.IsZero()):

@@ -65,6 +65,8 @@ func gatesOf(r *Report) []Gate {
 		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 15))
 	case Overload:
 		return append(gates, trialGates(r)...)
+	case SlowHosts:
+		return append(gates, slowHostGates(r)...)
 	case PausedOwner:
 		return append(gates, ownerMoved, happened("not_overloaded", r.OverloadFactor >= 3),
 			under("max_checkpoint_age_s", r.MaxCheckpointS, 16), // 15, in whole seconds

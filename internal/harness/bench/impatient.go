@@ -44,15 +44,6 @@ func twice(ctx context.Context, attempt func(context.Context) error) (err error)
 // readRate returns the run's own reads a second, over both regions.
 func (l *Load) readRate() float64 { return l.Scale * l.Reads * (singleReadRate + manyReadRate) }
 
-// endedRead is the outcome of one impatient read.
-type endedRead struct {
-	timing     metric
-	due, ended time.Time
-	cells      int
-	age        time.Duration // of a multiplier's watermark
-	err        error
-}
-
 // startImpatientReaders has the reads share no mutex: one goroutine records them all, and their contexts have no parent.
 // Tens of thousands are open at once, and Go's collector takes time quadratic in the waiters for a mutex.
 func (r *run) startImpatientReaders(ctx context.Context) {
@@ -92,6 +83,7 @@ func (r *run) startImpatientReaders(ctx context.Context) {
 	r.tasks.Go(func() {
 		for read := range ended {
 			r.recordRead(read)
+			r.tallyRead(read)
 		}
 	})
 }
@@ -107,36 +99,32 @@ func (r *run) readImpatiently(via way, region event.Region, due time.Time) ended
 		read.timing, cells[0] = strayReadTime, r.popular(region.Twin())
 	}
 	ofWindows := rand.N(2) == 0
-	read.err = twice(context.Background(), func(ctx context.Context) error {
-		if len(cells) > 1 {
-			return via.ReadCells(ctx, cells)
-		} else if ofWindows {
-			return via.ReadCell(ctx, cells[0])
+	read.err = twice(context.Background(), func(ctx context.Context) (err error) {
+		switch {
+		case len(cells) > 1:
+			read.Answer, err = via.ReadCells(ctx, cells)
+		case ofWindows:
+			read.Answer, err = via.ReadCell(ctx, cells[0])
+		default:
+			read.Answer, err = via.ReadMultiplier(ctx, cells[0])
 		}
-		watermarkMs, err := via.ReadMultiplier(ctx, cells[0])
-		read.age = time.Since(time.UnixMilli(watermarkMs))
 		return err
 	})
 	read.ended, read.cells = time.Now(), len(cells)
 	return read
 }
 
-func (r *run) recordRead(read endedRead) {
-	t, took := Tally{Reads: 1, Asked: uint64(read.cells)}, forever
+func (r *run) tallyRead(read endedRead) {
+	t := Tally{Reads: 1, Asked: uint64(read.cells)}
 	if read.err == nil {
-		t.Answered, t.Cells, took = 1, uint64(read.cells), read.ended.Sub(read.due)
-		r.countCells(read.ended, read.cells)
-		if took <= giveUpAfter {
+		t.Answered, t.Cells = 1, uint64(read.cells)
+		if read.ended.Sub(read.due) <= giveUpAfter {
 			t.Prompt = 1
 		}
-		if read.age != 0 {
-			r.meter.record(multiplierAge, read.ended, read.age)
-		}
-		if milliseconds(read.age) >= partialAfterMs {
+		if read.Partial {
 			t.Partial = 1
 		}
 	}
-	r.meter.record(read.timing, read.due, took)
 	r.tally(read.due, t)
 }
 

@@ -24,24 +24,25 @@ const (
 type metric string
 
 const (
-	ackTime        metric = "ack"
-	readTime       metric = "read"                 // of one cell, in the owning region
-	strayReadTime  metric = "stray_read"           // of one cell, in the other
-	manyReadTime   metric = "many_read"            // of 300 cells
-	mapReadTime    metric = "map_read"             // of 300 adjacent multipliers
-	mirrorAge      metric = "mirror_watermark"     // at each look-up in a mirror
-	freshFar       metric = "fresh"                // until the other region shows an event
-	freshNear      metric = "fresh_near"           // until the same region does
-	priceTime      metric = "price"                // until the other region's multiplier moves
-	senderLag      metric = "sender_lag"           // how late this process wakes: the machine's share of every other time
-	watermarkAge   metric = "watermark"            // at each read of a watched cell
-	multiplierAge  metric = "multiplier_watermark" // at each single read of one
-	streamTime     metric = "stream"               // from a publication until a stream has it
-	ackPause       metric = "ack_pause"            // the pauses of watched cells
-	readPause      metric = "read_pause"
-	pricePause     metric = "price_pause"
-	watermarkPause metric = "watermark_pause"
-	ownMarkPause   metric = "own_watermark_pause" // of the reading region's own watermark, which moves in a cut
+	ackTime         metric = "ack"
+	readTime        metric = "read"                 // of one cell, in the owning region
+	strayReadTime   metric = "stray_read"           // of one cell, in the other
+	manyReadTime    metric = "many_read"            // of 300 cells
+	mapReadTime     metric = "map_read"             // of 300 adjacent multipliers
+	partialReadTime metric = "partial_read"         // those of the four kinds of read that were partial, once more
+	mirrorAge       metric = "mirror_watermark"     // at each look-up in a mirror
+	freshFar        metric = "fresh"                // until the other region shows an event
+	freshNear       metric = "fresh_near"           // until the same region does
+	priceTime       metric = "price"                // until the other region's multiplier moves
+	senderLag       metric = "sender_lag"           // how late this process wakes: the machine's share of every other time
+	watermarkAge    metric = "watermark"            // at each read of a watched cell
+	multiplierAge   metric = "multiplier_watermark" // at each single read of one
+	streamTime      metric = "stream"               // from a publication until a stream has it
+	ackPause        metric = "ack_pause"            // the pauses of watched cells
+	readPause       metric = "read_pause"
+	pricePause      metric = "price_pause"
+	watermarkPause  metric = "watermark_pause"
+	ownMarkPause    metric = "own_watermark_pause" // of the reading region's own watermark, which moves in a cut
 )
 
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, 2*histogramLimit, 2) }

@@ -38,6 +38,9 @@ type Record struct {
 	// How long the run's own commands took: to add nodes, to remove one, and to bring one or a region back.
 	Add, Remove, Restart time.Duration
 
+	ReadsRefused   int64   `json:",omitzero"` // by the nodes' own count, in slow-hosts
+	NeighbourShare float64 `json:",omitzero"` // of its core, for the neighbour that took least
+
 	FillRate     float64  // events a second that the cluster took while filling
 	SenderCPU    float64  // seconds, during the measurement
 	EpochChanges int      // that the audit saw
@@ -84,7 +87,7 @@ func join(records []*Record) (*Record, error) {
 	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return a.Part - b.Part })
 	first := records[0]
 	all := &Record{Load: first.Load, From: first.From, Schedule: first.Schedule, Fault: first.Fault, Claims: first.Claims,
-		Add: first.Add, Remove: first.Remove, Restart: first.Restart, Trials: first.Trials,
+		Add: first.Add, Remove: first.Remove, Restart: first.Restart, Trials: first.Trials, ReadsRefused: first.ReadsRefused, NeighbourShare: first.NeighbourShare,
 		Slots: make([]Slot, len(first.Slots)), Skipped: map[int][]traffic.Ticks{}}
 	for i, r := range records {
 		if fmt.Sprint(r.Load, r.From, r.Schedule, len(r.Slots)) != fmt.Sprint(all.Load, all.From, all.Schedule, len(all.Slots)) {

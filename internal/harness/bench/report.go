@@ -20,6 +20,11 @@ type Figures struct {
 	EventsPerCPUS float64 `json:"events_per_cpu_s"`
 	CellsReadPerS float64 `json:"cells_read_per_s"`
 
+	ReadsDue     int64   `json:"reads_due"`
+	ReadsFailed  int64   `json:"reads_failed"`
+	ReadsPartial int64   `json:"reads_partial"`
+	BadReadShare float64 `json:"partial_or_failed_share"` // of the reads in the worst 10 s
+
 	AckP99         float64 `json:"ack_p99_ms"`
 	ReadP99        float64 `json:"read_p99_ms"`
 	StrayReadP99   float64 `json:"other_region_read_p99_ms"`
@@ -58,6 +63,10 @@ type Report struct {
 	RecoveryS      float64 `json:"recovery_s"`
 	EpochChanges   int     `json:"epoch_changes"`
 	OverloadFactor float64 `json:"overload_factor,omitempty"` // what was due during the overload, over the most that was taken in any 10 s
+
+	// In slow-hosts: the reads that nodes refused, even if a retry succeeded, and the least share of a core that a neighbour took.
+	ReadsRefused   int64   `json:"reads_refused,omitempty"`
+	NeighbourShare float64 `json:"neighbour_share,omitempty"`
 
 	GoodputShare float64        `json:"goodput_share"`
 	Trials       []TrialFigures `json:"trials,omitempty"`

@@ -34,6 +34,7 @@ type run struct {
 	Config
 	traffic *traffic.Traffic
 	cluster *local.Cluster // nil if it is remote
+	hosts   []int          // in slow-hosts, the cores that have a node and a neighbour
 	meter   meter
 	began   time.Time
 
@@ -113,13 +114,18 @@ func (r *run) putPolicy(ctx context.Context) error {
 }
 
 func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
+	if r.Scenario == SlowHosts {
+		if err := r.chooseHosts(ctx); err != nil {
+			return nil, err
+		}
+	}
 	dir, err := os.MkdirTemp(r.Dir, "twinsurge-bench-")
 	if err != nil {
 		return nil, err
 	}
 	r.say("starting a cluster in %s", dir)
 	r.cluster, err = local.Up(ctx, r.inDomains(local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
-		NodeCores: r.NodeCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
+		NodeCores: r.NodeCores, OwnCores: r.hosts, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +204,7 @@ func (r *run) measure(ctx context.Context) {
 	} else {
 		sleepUntil(ctx, r.StartAt.Add(-r.Settle)) // reads would only slow the fill
 	}
+	dismiss := r.startNeighbours(ctx)
 	r.startReaders(ctx)
 	r.startWatchers(ctx)
 	if r.StartAt.IsZero() {
@@ -213,6 +220,7 @@ func (r *run) measure(ctx context.Context) {
 	r.play(ctx)
 	sleepUntil(ctx, r.end())
 	r.record.SenderCPU = ownCPU() - cpu
+	dismiss()
 	r.phase.Store("finishing")
 	limit := time.AfterFunc(ackLimit, cancel)
 	defer limit.Stop()

@@ -9,6 +9,7 @@ import (
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/event/grid"
+	"github.com/twinsurge/twinsurge/internal/harness/bench/plain"
 	"github.com/twinsurge/twinsurge/internal/harness/bench/traffic"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
@@ -34,8 +35,9 @@ type rush [2]atomic.Pointer[quoters]
 // startRush starts a region's share of the maps, and has its sources ask for quotes.
 func (r *run) startRush(ctx context.Context, here event.Region, share float64, anyone func() way) {
 	r.rush[here].Store(&quoters{anyone, make(chan struct{}, 4*maxOpenRead)})
-	r.arrive(ctx, mapReadTime, share*mapRate, func(ctx context.Context) error {
-		return r.counted(mapCells, anyone().ReadMultipliers(ctx, adjacent(r.popular(here), mapCells)))
+	r.arrive(ctx, mapReadTime, share*mapRate, func(ctx context.Context) (int, plain.Answer, error) {
+		answer, err := anyone().ReadMultipliers(ctx, adjacent(r.popular(here), mapCells))
+		return mapCells, answer, err
 	})
 }
 
@@ -65,7 +67,10 @@ func (s *sender) askQuotes(ctx context.Context, tickDue time.Time) {
 			if new(settings.Cluster).Home(cell.Zone()) != here {
 				timing = strayReadTime
 			}
-			s.launch(ctx, q.open, timing, due, func(ctx context.Context) error { return s.readMultiplier(ctx, q.anyone(), cell) })
+			s.launch(ctx, q.open, timing, due, func(ctx context.Context) (int, plain.Answer, error) {
+				answer, err := q.anyone().ReadMultiplier(ctx, cell)
+				return 1, answer, err
+			})
 		}
 	})
 }

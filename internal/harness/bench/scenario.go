@@ -35,8 +35,10 @@ const (
 
 func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert || l.Scenario == Stadium }
 
-// calm reports whether the scenario has no fault.
-func (l *Load) calm() bool { return l.Scenario == Steady || l.Scenario == Rush }
+// calm reports whether the scenario has no fault, or one that lasts the whole run.
+func (l *Load) calm() bool {
+	return l.Scenario == Steady || l.Scenario == Rush || l.Scenario == SlowHosts
+}
 
 // scripted reports whether the run causes faults itself, and so ends when they are over.
 func (r *run) scripted() bool {
@@ -70,6 +72,9 @@ func (r *run) play(ctx context.Context) {
 		cell := r.traffic.ConcertCell()
 		node, err := r.publisher(ctx, cell)
 		r.say("the concert is in cell %s, priced by %s", cell, cmp.Or(node, fmt.Sprint(err)))
+	}
+	if r.Scenario == SlowHosts {
+		r.countRefusedReads(ctx)
 	}
 	if !r.scripted() {
 		return

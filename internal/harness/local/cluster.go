@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ type Config struct {
 	NodeFlags []string          // added to every node's command line
 	NodeEnv   []string          // added to every node's environment, as KEY=value
 	NodeCores string            // those that every node keeps to from its start, as Linux's taskset lists them; any if empty
+	OwnCores  []int             // in place of NodeCores: each node takes the next of these, and keeps to that one core
 	Witness   bool              // also run a witness, at a third site
 	Faults    bool              // give each node a FaultsFile to obey
 	NoInit    bool              // the caller runs "twinsurge init", as it must if the nodes have certificates
@@ -250,8 +252,12 @@ func (c *Cluster) start(members ...*member) error {
 			return err
 		}
 		cmd := exec.Command(c.config.Binary, c.layout.arguments(m)...)
-		if c.config.NodeCores != "" {
-			cmd = exec.Command("taskset", append([]string{"-c", c.config.NodeCores}, cmd.Args...)...)
+		cores := c.config.NodeCores
+		if i, own := slices.Index(c.layout.Members, m), c.config.OwnCores; i >= 0 && len(own) > 0 {
+			cores = strconv.Itoa(own[i%len(own)])
+		}
+		if cores != "" {
+			cmd = exec.Command("taskset", append([]string{"-c", cores}, cmd.Args...)...)
 		}
 		cmd.Env, cmd.SysProcAttr = slices.Concat(os.Environ(), c.layout.environment(), c.config.NodeEnv), dependent()
 		p, err := startProcess(cmd, node.Log)

@@ -1,7 +1,6 @@
 package plain
 
 import (
-	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -73,24 +72,28 @@ func (n grpcNode) send(ctx context.Context, b client.Batch) (client.Ack, error) 
 	return ackOf(&res), err
 }
 
-func (n grpcNode) cell(ctx context.Context, cell, product string) error {
-	return n.call(ctx, apiv1connect.SurgeGetCellProcedure, &apiv1.GetCellRequest{Cell: cell, Product: product}, new(apiv1.Cell))
+func (n grpcNode) cell(ctx context.Context, cell, product string) (Answer, error) {
+	var res apiv1.Cell
+	err := n.call(ctx, apiv1connect.SurgeGetCellProcedure, &apiv1.GetCellRequest{Cell: cell, Product: product}, &res)
+	return CellsAnswer(&res), err
 }
 
-func (n grpcNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
+func (n grpcNode) multiplier(ctx context.Context, cell, product string) (Answer, error) {
 	var m apiv1.Multiplier
 	err := n.call(ctx, apiv1connect.SurgeGetMultiplierProcedure, &apiv1.GetMultiplierRequest{Cell: cell, Product: product}, &m)
-	return m.WatermarkMs, err
+	return MultiplierAnswer(&m), err
 }
 
-func (n grpcNode) cells(ctx context.Context, cells, products []string) error {
-	return n.call(ctx, apiv1connect.SurgeReadCellsProcedure, &apiv1.ReadCellsRequest{Cells: cells, Products: products}, new(apiv1.ReadCellsResponse))
+func (n grpcNode) cells(ctx context.Context, cells, products []string) (Answer, error) {
+	var res apiv1.ReadCellsResponse
+	err := n.call(ctx, apiv1connect.SurgeReadCellsProcedure, &apiv1.ReadCellsRequest{Cells: cells, Products: products}, &res)
+	return CellsAnswer(res.Cells...), err
 }
 
-func (n grpcNode) multipliers(ctx context.Context, cells, products []string) error {
+func (n grpcNode) multipliers(ctx context.Context, cells, products []string) (Answer, error) {
 	var res apiv1.ReadMultipliersResponse
 	err := n.call(ctx, apiv1connect.SurgeReadMultipliersProcedure, &apiv1.ReadMultipliersRequest{Cells: cells, Products: products}, &res)
-	return cmp.Or(err, firstRefusal(&res))
+	return multipliersAnswer(&res, err)
 }
 
 func (n grpcNode) requestOf(b client.Batch) *apiv1.SendRequest {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -74,39 +75,53 @@ func query(product string) string {
 	return "?product=" + product
 }
 
-func (n jsonNode) cell(ctx context.Context, cell, product string) error {
-	return n.call(ctx, http.MethodGet, "/v1/cells/"+cell+query(product), nil, io.Discard)
+// answers holds the buffers that reads' answers are taken into.
+var answers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// read makes a request, and sums up its answer with parse.
+func (n jsonNode) read(ctx context.Context, method, path string, body []byte, parse func([]byte) (Answer, error)) (Answer, error) {
+	answer := answers.Get().(*bytes.Buffer)
+	defer answers.Put(answer)
+	answer.Reset()
+	if err := n.call(ctx, method, path, body, answer); err != nil {
+		return Answer{}, err
+	}
+	return parse(answer.Bytes())
 }
 
-func (n jsonNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
-	var answer bytes.Buffer
-	if err := n.call(ctx, http.MethodGet, "/v1/cells/"+cell+"/multiplier"+query(product), nil, &answer); err != nil {
-		return 0, err
-	}
-	var m struct {
-		WatermarkMs int64 `json:"watermark_ms,string"`
-	}
-	err := json.Unmarshal(answer.Bytes(), &m)
-	return m.WatermarkMs, err
+// skim searches an answer without parsing it, for the same reason that send writes its JSON by hand.
+func skim(answer []byte) (Answer, error) {
+	return Answer{Partial: bytes.Contains(answer, []byte(`partial":true`))}, nil
 }
 
-func (n jsonNode) cells(ctx context.Context, cells, products []string) error {
-	return n.call(ctx, http.MethodPost, "/v1/cells:read", listOf(cells, products), io.Discard)
+func (n jsonNode) cell(ctx context.Context, cell, product string) (Answer, error) {
+	return n.read(ctx, http.MethodGet, "/v1/cells/"+cell+query(product), nil, skim)
 }
 
-// multipliers parses only an answer that has refusals, for the same reason as send's.
-func (n jsonNode) multipliers(ctx context.Context, cells, products []string) error {
-	const bytesPerMultiplier = 400
-	answer := bytes.NewBuffer(make([]byte, 0, len(cells)*bytesPerMultiplier+bytes.MinRead))
-	err := n.call(ctx, http.MethodPost, "/v1/multipliers:read", listOf(cells, products), answer)
-	if err != nil || bytes.HasSuffix(answer.Bytes(), []byte(`"refused":[]}`+"\n")) {
-		return err
-	}
-	var res apiv1.ReadMultipliersResponse
-	if err := protojson.Unmarshal(answer.Bytes(), &res); err != nil {
-		return err
-	}
-	return firstRefusal(&res)
+func (n jsonNode) multiplier(ctx context.Context, cell, product string) (Answer, error) {
+	return n.read(ctx, http.MethodGet, "/v1/cells/"+cell+"/multiplier"+query(product), nil, func(answer []byte) (Answer, error) {
+		var m struct {
+			Partial     bool  `json:"partial"`
+			WatermarkMs int64 `json:"watermark_ms,string"`
+		}
+		err := json.Unmarshal(answer, &m)
+		return Answer(m), err
+	})
+}
+
+func (n jsonNode) cells(ctx context.Context, cells, products []string) (Answer, error) {
+	return n.read(ctx, http.MethodPost, "/v1/cells:read", listOf(cells, products), skim)
+}
+
+// multipliers parses only an answer that has refusals.
+func (n jsonNode) multipliers(ctx context.Context, cells, products []string) (Answer, error) {
+	return n.read(ctx, http.MethodPost, "/v1/multipliers:read", listOf(cells, products), func(answer []byte) (Answer, error) {
+		if bytes.HasSuffix(answer, []byte(`"refused":[]}`+"\n")) {
+			return skim(answer)
+		}
+		var res apiv1.ReadMultipliersResponse
+		return multipliersAnswer(&res, protojson.Unmarshal(answer, &res))
+	})
 }
 
 func listOf(cells, products []string) []byte {

@@ -52,10 +52,26 @@ type Config struct {
 // node makes one attempt at each request. A refusal is a *client.Error.
 type node interface {
 	send(context.Context, client.Batch) (client.Ack, error)
-	cell(ctx context.Context, cell, product string) error
-	multiplier(ctx context.Context, cell, product string) (watermarkMs int64, _ error)
-	cells(ctx context.Context, cells, products []string) error
-	multipliers(ctx context.Context, cells, products []string) error
+	cell(ctx context.Context, cell, product string) (Answer, error)
+	multiplier(ctx context.Context, cell, product string) (Answer, error)
+	cells(ctx context.Context, cells, products []string) (Answer, error)
+	multipliers(ctx context.Context, cells, products []string) (Answer, error)
+}
+
+// Answer is what the benchmark keeps of the answer to a read.
+type Answer struct {
+	Partial     bool  // any of its cells was
+	WatermarkMs int64 // set only for a single multiplier
+}
+
+// CellsAnswer sums up the windows of some cells.
+func CellsAnswer(cells ...*apiv1.Cell) Answer {
+	return Answer{Partial: slices.ContainsFunc(cells, (*apiv1.Cell).GetPartial)}
+}
+
+// MultiplierAnswer sums up a single multiplier.
+func MultiplierAnswer(m *apiv1.Multiplier) Answer {
+	return Answer{Partial: m.GetPartial(), WatermarkMs: m.GetWatermarkMs()}
 }
 
 // Client is safe for concurrent use. Its reads take the whole answer, and keep little or none of it.
@@ -138,40 +154,46 @@ func (c *Client) SendAsync(ctx context.Context, b client.Batch, done func(client
 	return nil
 }
 
+func (c *Client) read(ctx context.Context, attempt func(context.Context, node) (Answer, error)) (answer Answer, err error) {
+	err = c.retry(ctx, func(ctx context.Context, n node) (err error) {
+		answer, err = attempt(ctx, n)
+		return err
+	})
+	return answer, err
+}
+
 // ReadCell reads a cell's windows.
-func (c *Client) ReadCell(ctx context.Context, cell event.Cell) error {
-	return c.retry(ctx, func(ctx context.Context, n node) error {
+func (c *Client) ReadCell(ctx context.Context, cell event.Cell) (Answer, error) {
+	return c.read(ctx, func(ctx context.Context, n node) (Answer, error) {
 		return n.cell(ctx, cell.String(), c.products.Name(cell.Product()))
 	})
 }
 
-// ReadMultiplier reads a cell's multiplier, and returns its watermark.
-func (c *Client) ReadMultiplier(ctx context.Context, cell event.Cell) (watermarkMs int64, err error) {
-	err = c.retry(ctx, func(ctx context.Context, n node) (err error) {
-		watermarkMs, err = n.multiplier(ctx, cell.String(), c.products.Name(cell.Product()))
-		return err
+// ReadMultiplier reads a cell's multiplier.
+func (c *Client) ReadMultiplier(ctx context.Context, cell event.Cell) (Answer, error) {
+	return c.read(ctx, func(ctx context.Context, n node) (Answer, error) {
+		return n.multiplier(ctx, cell.String(), c.products.Name(cell.Product()))
 	})
-	return watermarkMs, err
 }
 
 // ReadCells reads several cells' windows in one request.
-func (c *Client) ReadCells(ctx context.Context, cells []event.Cell) error {
+func (c *Client) ReadCells(ctx context.Context, cells []event.Cell) (Answer, error) {
 	names, products := c.named(cells)
-	return c.retry(ctx, func(ctx context.Context, n node) error { return n.cells(ctx, names, products) })
+	return c.read(ctx, func(ctx context.Context, n node) (Answer, error) { return n.cells(ctx, names, products) })
 }
 
 // ReadMultipliers reads several cells' multipliers in one request, which it repeats whole if any is refused.
-func (c *Client) ReadMultipliers(ctx context.Context, cells []event.Cell) error {
+func (c *Client) ReadMultipliers(ctx context.Context, cells []event.Cell) (Answer, error) {
 	names, products := c.named(cells)
-	return c.retry(ctx, func(ctx context.Context, n node) error { return n.multipliers(ctx, names, products) })
+	return c.read(ctx, func(ctx context.Context, n node) (Answer, error) { return n.multipliers(ctx, names, products) })
 }
 
-// firstRefusal returns why a cell is missing from an answer, or nil if none is.
-func firstRefusal(res *apiv1.ReadMultipliersResponse) error {
-	if len(res.GetRefused()) == 0 {
-		return nil
+// multipliersAnswer sums up a read of multipliers, which has failed if any cell is missing.
+func multipliersAnswer(res *apiv1.ReadMultipliersResponse, err error) (Answer, error) {
+	if err == nil && len(res.GetRefused()) > 0 {
+		err = refused(res.Refused[0].Reason, "no multiplier for "+res.Refused[0].Cell, 0)
 	}
-	return refused(res.Refused[0].Reason, "no multiplier for "+res.Refused[0].Cell, 0)
+	return Answer{Partial: slices.ContainsFunc(res.GetMultipliers(), (*apiv1.Multiplier).GetPartial)}, err
 }
 
 func (c *Client) named(cells []event.Cell) (names, products []string) {

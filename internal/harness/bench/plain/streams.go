@@ -1,7 +1,6 @@
 package plain
 
 import (
-	"cmp"
 	"context"
 	"sync"
 
@@ -32,28 +31,28 @@ func (n streamsNode) send(ctx context.Context, b client.Batch) (client.Ack, erro
 	return ackOf(res.GetAck()), err
 }
 
-func (n streamsNode) cell(ctx context.Context, cell, product string) error {
+func (n streamsNode) cell(ctx context.Context, cell, product string) (Answer, error) {
 	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cell{Cell: &apiv1.GetCellRequest{Cell: cell, Product: product}}}
-	_, err := n.reads.ask(ctx, req, &req.Id)
-	return err
+	res, err := n.reads.ask(ctx, req, &req.Id)
+	return CellsAnswer(res.GetCell()), err
 }
 
-func (n streamsNode) multiplier(ctx context.Context, cell, product string) (int64, error) {
+func (n streamsNode) multiplier(ctx context.Context, cell, product string) (Answer, error) {
 	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Multiplier{Multiplier: &apiv1.GetMultiplierRequest{Cell: cell, Product: product}}}
 	res, err := n.reads.ask(ctx, req, &req.Id)
-	return res.GetMultiplier().GetWatermarkMs(), err
+	return MultiplierAnswer(res.GetMultiplier()), err
 }
 
-func (n streamsNode) cells(ctx context.Context, cells, products []string) error {
+func (n streamsNode) cells(ctx context.Context, cells, products []string) (Answer, error) {
 	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Cells{Cells: &apiv1.ReadCellsRequest{Cells: cells, Products: products}}}
-	_, err := n.reads.ask(ctx, req, &req.Id)
-	return err
+	res, err := n.reads.ask(ctx, req, &req.Id)
+	return CellsAnswer(res.GetCells().GetCells()...), err
 }
 
-func (n streamsNode) multipliers(ctx context.Context, cells, products []string) error {
+func (n streamsNode) multipliers(ctx context.Context, cells, products []string) (Answer, error) {
 	req := &apiv1.ReadStreamRequest{Read: &apiv1.ReadStreamRequest_Multipliers{Multipliers: &apiv1.ReadMultipliersRequest{Cells: cells, Products: products}}}
 	res, err := n.reads.ask(ctx, req, &req.Id)
-	return cmp.Or(err, firstRefusal(res.GetMultipliers()))
+	return multipliersAnswer(res.GetMultipliers(), err)
 }
 
 type answer interface {
