@@ -17,6 +17,7 @@ export class Refusal extends Error {
 }
 
 let cluster; // the first to answer
+let routesRefused; // why no node is known, if the request for the routes lacked a token
 
 function request(url, body) {
   const token = sessionStorage.getItem("token");
@@ -50,7 +51,7 @@ async function call(node, path, body, region) {
 }
 
 async function firstAnswer(nodes, path, body, region) {
-  let failure = new Error("no node is known");
+  let failure = routesRefused ?? new Error("no node is known");
   for (const url of [...nodes]) {
     try {
       return await call(url, path, body, region);
@@ -68,10 +69,11 @@ async function firstAnswer(nodes, path, body, region) {
 // Returns the resolution of the cluster's cells, and its products.
 export async function learnRoutes(seeds) {
   const answers = await Promise.any(seeds.map(async (seed) => [seed, await call(seed, "/v1/routes")])).catch(async (all) => {
-    const refused = all.errors.find((error) => error.needsToken);
-    if (refused) throw refused;
+    routesRefused = all.errors.find((error) => error.needsToken);
+    if (routesRefused) throw routesRefused;
     return [null, await firstAnswer([...urls.east, ...urls.west], "/v1/routes")];
   });
+  routesRefused = undefined;
   const [seed, { regions, resolution, products }] = answers;
   regions.forEach((region, i) => {
     const now = [...(i === 0 && seed ? [seed] : []), ...region.nodes.map((node) => node.url)];
