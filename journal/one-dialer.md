@@ -25,6 +25,18 @@ Each dial used to make its own lookup, inside a limit of about a second. Now a d
 - **The addresses are saved,** so that a node can start in an outage. A saved address is no more dangerous than the IP addresses in a cached plan.
 - **Learning addresses from incoming connections** needs no file, but is wrong behind NAT, and on any machine with several addresses.
 
+## etcd and the commands
+
+With the dialer in the node alone, all five scripts passed, but two things still failed behind a silent first name server.
+
+| | the node alone | with the change |
+|---|---|---|
+| A restarted node joins the embedded etcd | Not within 25 s, so the region stayed degraded | Healthy after 1.7 s; after 1.6 and 2.3 s with both servers silent |
+| `twinsurge status` | Failed after 5.0 s | Answered after 5.6 s |
+
+etcd's transport has no hook for a dialer. Giving it IP addresses would break the certificates' names, so the child process gets a `net.DefaultResolver` that answers from a dialer, seeded with the node's addresses.
+The Go client and the commands share one dialer, and a command waits for its first lookup before any call's time limit starts. The Python client, and the client of a user's own etcd, are unchanged.
+
 ## Naming the node
 
 An old address may be another node's, so the fallback needs this. A call has the header `Twinsurge-To`, any other node answers 421, and the caller closes the connection.

@@ -20,6 +20,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/local"
 	"github.com/twinsurge/twinsurge/internal/operator"
+	"github.com/twinsurge/twinsurge/internal/platform/dialer"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -103,6 +104,7 @@ func (c *connection) dial(ctx context.Context, region regionValue) (*client.Clie
 		return nil, err
 	}
 	config.Region, config.Pinned = string(region), region != ""
+	awaitNames(ctx, config.URLs)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dialled, err := client.Dial(ctx, config)
@@ -146,11 +148,20 @@ func httpClient(config client.Config) (webClient, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config.TLS, 32
+	transport.DialContext = dialer.ForClients.Dial
 	return webClient{who.Client(transport), who, transport}, nil
+}
+
+// awaitNames gives the first lookup a time limit of its own. A resolver takes 5 s to pass over a silent name server.
+func awaitNames(ctx context.Context, urls []string) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Restart)
+	defer cancel()
+	dialer.ForClients.AwaitNames(ctx, urls)
 }
 
 // identify learns the cluster from the given addresses. If none answers, it fails as a call would.
 func (w webClient) identify(ctx context.Context, urls []string) error {
+	awaitNames(ctx, urls)
 	ctx, cancel := context.WithTimeout(ctx, timing.Stuck)
 	defer cancel()
 	err := w.caller.Identify(ctx, w.transport, urls, timing.Silence)

@@ -126,6 +126,15 @@ func (n *node) dialFailures() []*clusterpb.DialFailure {
 	return append(dials, lookups...)
 }
 
+// peerAddresses returns the last known IP addresses of the peers' and the seeds' host names.
+func (n *node) peerAddresses() map[string][]netip.Addr {
+	addrs := slices.Concat(n.Join, n.Twin)
+	for _, p := range n.peers(n.view.Load()) {
+		addrs = append(addrs, p.addr)
+	}
+	return n.dialer.Addresses(addrs)
+}
+
 // keepSavingAddresses writes addressesFile whenever its contents would change. A node that knows its
 // peers only by IP address writes none.
 func (n *node) keepSavingAddresses(ctx context.Context) {
@@ -136,16 +145,8 @@ func (n *node) keepSavingAddresses(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		view := n.view.Load()
-		if view == nil {
-			continue
-		}
-		addrs := slices.Concat(n.Join, n.Twin)
-		for _, p := range n.peers(view) {
-			addrs = append(addrs, p.addr)
-		}
-		latest := n.dialer.Addresses(addrs)
-		if maps.EqualFunc(latest, saved, slices.Equal) {
+		latest := n.peerAddresses()
+		if n.view.Load() == nil || maps.EqualFunc(latest, saved, slices.Equal) {
 			continue
 		}
 		write := func(w io.Writer) error { return json.NewEncoder(w).Encode(latest) }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -39,6 +40,8 @@ type Config struct {
 	Failures func() []string
 	// DialFailures describes the peers that the node can't connect to. It may be nil.
 	DialFailures func() []*pb.DialFailure
+	// PeerAddresses returns the last known IP addresses of the peers' host names. It may be nil.
+	PeerAddresses func() map[string][]netip.Addr
 	// Insisted is the part of Cluster that flags have named. FixSettings stores all
 	// of Cluster, and is nil if that has been done. No view is given out before.
 	Insisted    settings.Values

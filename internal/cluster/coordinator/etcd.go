@@ -52,6 +52,14 @@ func (c *Coordinator) etcdHost() registry.Host {
 		Listen: c.cfg.EtcdListen, Advertise: c.cfg.EtcdAdvertise, TLS: c.cfg.EtcdTLS}
 }
 
+func (c *Coordinator) etcdHostWithAddresses() registry.Host {
+	host := c.etcdHost()
+	if c.cfg.PeerAddresses != nil {
+		host.Addresses = c.cfg.PeerAddresses()
+	}
+	return host
+}
+
 // foundEtcd starts a new generation, or stands for election in the user's etcd.
 func (c *Coordinator) foundEtcd(ctx context.Context, minority bool) {
 	if len(c.cfg.EtcdEndpoints) > 0 {
@@ -63,7 +71,7 @@ func (c *Coordinator) foundEtcd(ctx context.Context, minority bool) {
 	generation := &pb.Generation{Version: c.local.latest().version(), Nonce: rand.Uint64(), Minority: minority}
 	c.log.Info("founding a generation of etcd", "plan", generation.Version, "minority", minority)
 	c.occupy(ctx, generation, 0, func() (registry.Registry, error) {
-		return registry.Found(c.etcdHost(), fmt.Sprint(generation.Nonce), c.log)
+		return registry.Found(c.etcdHostWithAddresses(), fmt.Sprint(generation.Nonce), c.log)
 	})
 }
 
@@ -76,7 +84,9 @@ func (c *Coordinator) followEtcdRole(ctx context.Context, told *pb.SyncResponse)
 		c.vacate(false)
 		return
 	}
-	c.occupy(ctx, told.Planner.GetGeneration(), told.EtcdId, func() (registry.Registry, error) { return registry.Join(c.etcdHost(), told.EtcdPeers, c.log) })
+	c.occupy(ctx, told.Planner.GetGeneration(), told.EtcdId, func() (registry.Registry, error) {
+		return registry.Join(c.etcdHostWithAddresses(), told.EtcdPeers, c.log)
+	})
 }
 
 func (c *Coordinator) vacate(wait bool) {

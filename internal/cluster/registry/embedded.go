@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"net/rpc"
 	"net/url"
 	"os"
@@ -24,6 +25,8 @@ type Host struct {
 	Dir               string // emptied at every start
 	Listen, Advertise string
 	TLS               TLSFiles
+	// Addresses has the last known IP addresses of the other members' host names. It may be nil.
+	Addresses map[string][]netip.Addr
 }
 
 // URL is where other members reach this one.

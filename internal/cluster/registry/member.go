@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -29,6 +30,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/platform/dialer"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -94,6 +96,8 @@ type start = struct {
 }
 
 func (m *member) Start(s start, id *uint64) error {
+	// etcd gives a dial about a second, lookup included, so a slow name server would keep this member out.
+	net.DefaultResolver = dialer.New(dialer.Config{Lookup: new(net.Resolver).LookupNetIP, Saved: s.Addresses, Logger: slog.New(slog.DiscardHandler)}).Resolver()
 	listener, err := s.listen()
 	if err != nil {
 		return err

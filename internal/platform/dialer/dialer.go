@@ -1,4 +1,5 @@
-// Package dialer opens every connection that a node makes to another node or to the witness.
+// Package dialer opens every connection that a node makes to another node or to the witness,
+// and those of the Go client and the commands.
 //
 // A name server is one fault that reaches all nodes at once, so no dial depends on one that is slow
 // or down. Names are looked up in the background, and a dial falls back on the addresses that the
@@ -48,7 +49,7 @@ type Dialer struct {
 func New(cfg Config) *Dialer {
 	d := &Dialer{cfg: cfg, names: map[string]*name{}, failures: map[string]*failure{}}
 	for host, addrs := range cfg.Saved {
-		d.names[host] = &name{addrs: addrs}
+		d.names[host] = &name{addrs: addrs, wanted: time.Now()}
 	}
 	return d
 }
@@ -66,8 +67,8 @@ func (d *Dialer) Dial(ctx context.Context, network, addr string) (net.Conn, erro
 }
 
 func (d *Dialer) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	host, port, isName := splitName(addr)
-	if !isName {
+	host, port, _ := net.SplitHostPort(addr)
+	if !isName(host) {
 		return d.cfg.Connect(ctx, network, addr)
 	}
 	ips, err := d.resolve(ctx, host)
@@ -81,11 +82,10 @@ func (d *Dialer) dial(ctx context.Context, network, addr string) (net.Conn, erro
 	return conn, err
 }
 
-// splitName splits an address, and reports whether its host must be looked up.
-func splitName(addr string) (host, port string, isName bool) {
-	host, port, _ = net.SplitHostPort(addr)
+// isName reports whether a host must be looked up.
+func isName(host string) bool {
 	_, notNumeric := netip.ParseAddr(host)
-	return host, port, host != "" && notNumeric != nil
+	return host != "" && notNumeric != nil
 }
 
 // connectToAny tries the addresses in order, and returns the first connection that opens. The next

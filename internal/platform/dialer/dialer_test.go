@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -215,5 +216,48 @@ func TestOnlyANewConnectionsFailureIsADialError(t *testing.T) {
 	_, err = client.Post(server.URL, "", strings.NewReader("x"))
 	if _, isNew := errors.AsType[*NewConnectionError](err); err == nil || isNew || d.failures[addr] != nil {
 		t.Fatalf("a broken connection gave %v, and left %v", err, d.failures[addr])
+	}
+}
+
+func TestACommandAwaitsASlowFirstLookup(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network, d *Dialer) {
+		n.delay = 6 * time.Second
+		began := time.Now()
+		if d.AwaitNames(t.Context(), []string{"http://other.test", "http://192.0.2.1:7600"}); time.Since(began) > 0 {
+			t.Error("it waited, though one address needs no lookup")
+		}
+		d.AwaitNames(t.Context(), []string{"http://" + target})
+		mustReach(t, d, "192.0.2.1", lookupPatience)
+	})
+}
+
+func TestNamesThatNobodyWantsAreForgotten(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *network, d *Dialer) {
+		d.Prefetch("gone.test:1")
+		d.Prefetch(target)
+		time.Sleep(2 * forgetAfter)
+		d.Addresses([]string{target})
+		d.Prefetch("new.test:1")
+		if len(d.names) != 2 || d.names["peer.test"] == nil {
+			t.Error(d.names)
+		}
+	})
+}
+
+func TestTheResolverFallsBackToo(t *testing.T) {
+	n := new(network) // every lookup fails
+	saved := []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
+	resolver := n.dialer(map[string][]netip.Addr{"peer.test": saved}).Resolver()
+	for _, host := range []string{"peer.test", "peer.test.search.domain.test."} {
+		got, err := resolver.LookupNetIP(t.Context(), "ip", host)
+		for i := range got {
+			got[i] = got[i].Unmap()
+		}
+		if slices.SortFunc(got, netip.Addr.Compare); !slices.Equal(got, saved) {
+			t.Errorf("%s: %v, %v", host, got, err)
+		}
+	}
+	if got, err := resolver.LookupNetIP(t.Context(), "ip", "unknown.test."); err == nil {
+		t.Errorf("an unknown name has the addresses %v", got)
 	}
 }

@@ -93,6 +93,7 @@ func (d *Dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error)
 func (d *Dialer) refresh(host string) *name {
 	n := d.names[host]
 	if n == nil {
+		maps.DeleteFunc(d.names, func(_ string, old *name) bool { return time.Since(old.wanted) > forgetAfter })
 		n = new(name)
 		d.names[host] = n
 	}
@@ -139,15 +140,15 @@ func (d *Dialer) noteWorking(host string, ip netip.Addr) {
 // Prefetch starts a lookup for an address, so that there is something to fall back on even if the
 // first dial comes in an outage of the name servers.
 func (d *Dialer) Prefetch(addr string) {
-	if host, _, isName := splitName(addr); isName {
+	if host, _, _ := net.SplitHostPort(addr); isName(host) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.refresh(host)
 	}
 }
 
-// Addresses returns the known IP addresses of the hosts in addrs, for Config.Saved. It also forgets
-// the names that are not among them and have not been wanted for a long time.
+// Addresses returns the known IP addresses of the hosts in addrs, for Config.Saved. It also keeps
+// those names from being forgotten.
 func (d *Dialer) Addresses(addrs []string) map[string][]netip.Addr {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -155,9 +156,9 @@ func (d *Dialer) Addresses(addrs []string) map[string][]netip.Addr {
 	for _, addr := range addrs {
 		host, _, _ := net.SplitHostPort(addr)
 		if n := d.names[host]; n != nil && len(n.addrs) > 0 {
+			n.wanted = time.Now()
 			known[host] = slices.SortedFunc(slices.Values(n.candidates()), netip.Addr.Compare)
 		}
 	}
-	maps.DeleteFunc(d.names, func(host string, n *name) bool { return known[host] == nil && time.Since(n.wanted) > forgetAfter })
 	return known
 }
