@@ -30,6 +30,7 @@ func newCopied(t *testing.T, c *cluster) *copied {
 	k.right = []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+"identity: {name: rides, id: [cell, id]}")}
 	k.wrong = []string{"--mapping", fileWith(t, "m.yaml", copiedMapping), "--region", west}
 	for i, r := range []*rides{k.rides, k.mirror} {
+		r.mayBeCopied = true
 		k.producers[i] = r.broker.client(kgo.RecordPartitioner(kgo.RoundRobinPartitioner()), kgo.ProducerLinger(0))
 	}
 	return k

@@ -154,16 +154,16 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 				b, _ := fakeBroker(t)
 				r := newRides(t, c, b, 1)
 				b.set(r.topic, "retention.ms", "-1")
-				decided, prompt := 2, ", prompt: true"
+				decided := 2
 				if upgraded {
 					r.committedByEarlierRelease(0)
-					decided, prompt = 1, "" // its mapping is unchanged
+					decided = 1
 				}
 				first := time.Date(2025, time.November, 2, 5, 30, 0, 0, time.UTC)
 				for _, after := range []time.Duration{0, 30 * time.Minute, time.Hour} {
 					r.write([]*kgo.Record{{Topic: r.topic, Timestamp: first.Add(after), Value: []byte(`{"at": "2025-11-02 01:30", "actor": 1, "cell": "` + r.cell + `"}`)}})
 				}
-				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York`+prompt+"}"))
+				source := r.source("--mapping", r.mapping(`{from: at, format: "%F %R", zone: America/New_York, prompt: true}`))
 				source.reports(`records_total\{outcome="too_old"`, decided)
 				source.reports(`records_total\{outcome="invalid"`, 3-decided)
 				if !upgraded {
@@ -248,7 +248,7 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			r.broker.address = b.secured
 			metrics := freeAddress(t)
 			args := slices.Concat([]string{"TWINSURGE_KAFKA_PASSWORD=" + kafkaPassword, binary},
-				r.sourceArgs("--kafka-ca", b.ca, "--kafka-sasl", "plain", "--kafka-user", "app", "--metrics-listen", metrics))
+				r.sourceArgs("--kafka-ca", b.ca, "--kafka-sasl", "plain", "--kafka-user", "app", "--metrics-listen", metrics, "--distinct-from", "offsets"))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			out, err := exec.CommandContext(ctx, "env", args...).CombinedOutput()

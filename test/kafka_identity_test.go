@@ -79,7 +79,7 @@ func TestKafkaIdentitiesAndOffsetsNameTheirClusters(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "mapping.yaml")
 			must(t, os.WriteFile(file, []byte(`{time: {from: time_ms, format: unix_ms}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: time_ms}}`), 0o600))
 			r.produce(0, 4)
-			second := r.source("--group", "again", "--mapping", file)
+			second := r.source("--group", "again", "--mapping", file, "--reused-offsets", "dead-letter")
 			r.readBy(5, second)
 			second.reports(`records_total\{outcome="identity_reused"`, 1)
 		},

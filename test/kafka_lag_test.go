@@ -153,7 +153,7 @@ func TestTheKafkaSourceReportsWhatItPassesOverAndWhatIsLeft(t *testing.T) {
 				res.Topics = []kmsg.FetchResponseTopic{{TopicID: req.Topics[0].TopicID, Partitions: []kmsg.FetchResponseTopicPartition{answer}}}
 				return res, nil, true
 			})
-			source := r.source()
+			source := r.source("--allow-compacted")
 			r.readBy(1, source)
 			source.reports("expired_offsets_total", 0)
 			source.reports(`records_total\{outcome="invalid"`, 0)

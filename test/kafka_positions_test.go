@@ -190,7 +190,9 @@ func TestAMirrorThatWasReadByOffsetIsCheckedOnceItsTopicHasAnIdentity(t *testing
 	old := []string{"--mapping", fileWith(t, "m.yaml", copiedMapping+events)}
 	k.add(2, time.Now(), false)
 	k.addToMirrorAlone(time.Now())
-	original, mirror := k.source(old...), k.mirror.source(old...)
+	original := k.source(old...)
+	k.readBy(2, original)
+	mirror := k.mirror.source(append(old, "--distinct-from", "offsets")...)
 	k.readBy(3, original, mirror)
 	original.stop()
 	mirror.stop()

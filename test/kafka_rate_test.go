@@ -89,7 +89,7 @@ func TestKafkaSourceRate(t *testing.T) {
 				p.ledger.record(ack{}, batch)
 			}
 			p.cluster = startCluster(t)
-			args := []string{"source", way.name, "--region", east}
+			args := []string{"source", way.name, "--region", east, "--distinct-from", "offsets"}
 			if way.mapping != "" {
 				args = append(args, "--schema-registry", registry, "--mapping", fileWith(t, "m.yaml", way.mapping))
 			}

@@ -28,6 +28,8 @@ type rides struct {
 	cell    string
 	timeMs  int64
 	flags   []string // of every source
+	// mayBeCopied leaves out the statement that the topic shares no records with the cluster's other topics.
+	mayBeCopied bool
 }
 
 var ridesMade, ridersMade atomic.Uint64
@@ -38,7 +40,7 @@ func newRides(t *testing.T, c *cluster, shared *broker, partitions int32) *rides
 	cell := firstChild | n%7<<18 | n/7%7<<21 | n/49%7<<24
 	b := *shared
 	b.t = t
-	r := &rides{t, c, &b, fmt.Sprint("rides-", n), fmt.Sprintf("%x", cell), time.Now().UnixMilli(), nil}
+	r := &rides{t, c, &b, fmt.Sprint("rides-", n), fmt.Sprintf("%x", cell), time.Now().UnixMilli(), nil, false}
 	b.create(partitions, r.topic)
 	b.create(1, r.topic+".dead")
 	return r
@@ -95,7 +97,12 @@ func (r *rides) sourceArgs(flags ...string) []string {
 	return slices.Concat([]string{"kafka", "source", r.topic, "--brokers", r.broker.address, "--dir", r.cluster.dir, "--region", east}, r.flags, flags)
 }
 
-func (r *rides) source(flags ...string) *rideSource { return r.sourceOf(binary, flags...) }
+func (r *rides) source(flags ...string) *rideSource {
+	if !r.mayBeCopied {
+		flags = append(slices.Clip(flags), "--distinct-from", "offsets")
+	}
+	return r.sourceOf(binary, flags...)
+}
 
 func (r *rides) sourceOf(program string, flags ...string) *rideSource {
 	metrics := freeAddress(r.t)

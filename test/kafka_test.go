@@ -201,7 +201,7 @@ func (p *pipeline) aProtobufSourceSkipsAbortedRecords() {
 			p.ledger.record(ack{}, b)
 		}
 	}
-	source := p.connector("source", "packed", "--format", "protobuf", "--group", "packed", "--dead-letters", "rides.dead")
+	source := p.connector("source", "packed", "--format", "protobuf", "--group", "packed", "--dead-letters", "rides.dead", "--distinct-from", "offsets")
 	p.settle("packed", "packed")
 	must(p.t, source.Process.Signal(syscall.SIGTERM))
 	must(p.t, source.Wait())
@@ -227,7 +227,7 @@ func (p *pipeline) mappedSourcesReadOtherShapes() {
 		p.ledger.record(ack{}, b)
 		file := filepath.Join(p.t.TempDir(), "mapping.yaml")
 		must(p.t, os.WriteFile(file, []byte(shape.mapping), 0o600))
-		p.connector("source", topic, "--format", format, "--mapping", file, "--group", topic, "--metrics-listen", metrics)
+		p.connector("source", topic, "--format", format, "--mapping", file, "--group", topic, "--metrics-listen", metrics, "--distinct-from", "offsets")
 		p.settle(topic, topic)
 		letters := p.broker.follow(topic + ".dead")
 		eventually(p.t, "the unknown kind is a dead letter", func() error {
@@ -294,7 +294,7 @@ func (p *pipeline) aProductGoesInAndComesOut() {
 		value := fmt.Appendf(nil, `{"at": %d, "h3": %q, "who": %d, "car": %q}`, time.Now().Unix(), cell, who, car)
 		must(p.t, p.producer.ProduceSync(p.t.Context(), &kgo.Record{Topic: topic, Value: value}).FirstErr())
 	}
-	p.connector("source", topic, "--mapping", file, "--group", topic)
+	p.connector("source", topic, "--mapping", file, "--group", topic, "--distinct-from", "offsets")
 	p.connector("sink", topic+".prices")
 	letters, prices := p.broker.follow(topic+".dead"), p.broker.follow(topic+".prices")
 	eventually(p.t, "each product's price is under its own key", func() error {

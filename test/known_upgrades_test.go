@@ -5,9 +5,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/twinsurge/twinsurge/internal/harness/known"
 )
 
 // caughtUp waits until a source has nothing left to read.
@@ -16,16 +13,6 @@ func (s *rideSource) caughtUp() {
 		lags := s.lags()
 		return unless(len(lags) > 0 && slices.Max(slices.Collect(maps.Values(lags))) == 0, "its lags are %v", lags)
 	})
-}
-
-// shouldCount watches the total, and tells the mark if it is not n.
-func (r *rides) shouldCount(n uint64, bug *known.Mark) {
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
-		if got := r.cluster.totalsSoFar(r.cell).RideRequest; got != n {
-			bug.Errorf("%d rides are counted, of %d", got, n)
-			return
-		}
-	}
 }
 
 func TestVersion4WorksBesideThisOne(t *testing.T) {

@@ -34,6 +34,10 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 	named := func(name string) string {
 		return fileWith(t, "m.yaml", plain+"identity: {source: began, seq: n, name: "+name+"}")
 	}
+	// A topic that keeps version 4's reading must not leave it open which kinds have the fare.
+	ofOneKind := func(name string) string {
+		return fileWith(t, "m.yaml", strings.Replace(plain, "{from: kind}", "{always: RIDE_REQUEST}", 1)+"identity: {source: began, seq: n, name: "+name+"}")
+	}
 	lines := func(r *rides, from, to int) (text string) {
 		for n := from; n < to; n++ {
 			text += fmt.Sprintf(`{"at": %d, "cell": %q, "kind": "RIDE_REQUEST", "n": %d, "fare": 1, "began": "2026-01-01T18:30:00.250Z"}`+"\n", r.timeMs, r.cell, n)
@@ -97,7 +101,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 			c := startCluster(t, "--ranges", "8")
 			topics := map[string]*rides{"rides": begin(t), "parcels": begin(t)}
 			for name, r := range topics {
-				r.cluster, r.flags = c, []string{"--mapping", named(name), "--source-prefix", r.topic + "/"}
+				r.cluster, r.flags = c, []string{"--mapping", ofOneKind(name), "--source-prefix", r.topic + "/"}
 				write(r, 0, 5)
 				source := r.sourceOf(old)
 				r.readBy(5, source)
@@ -154,7 +158,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 		"a file of copies comes before the upgraded source": func(t *testing.T) {
 			r := begin(t)
 			r.cluster = startCluster(t) // the others' topics would have to be told apart from this one
-			r.flags = []string{"--mapping", named("hails"), "--source-prefix", "hidden/"}
+			r.flags = []string{"--mapping", ofOneKind("hails"), "--source-prefix", "hidden/"}
 			write(r, 0, 5)
 			source := r.sourceOf(old)
 			r.readBy(5, source)
@@ -173,7 +177,7 @@ func TestWhatVersion4BeganIsFinishedUnderItsReading(t *testing.T) {
 				return newRides(t, c, b, 1)
 			}
 			r, other, mirror := begin(t), begin(t), begin(t)
-			r.flags, other.flags = []string{"--mapping", named("rides")}, []string{"--mapping", named("parcels")}
+			r.flags, other.flags = []string{"--mapping", ofOneKind("rides")}, []string{"--mapping", ofOneKind("parcels")}
 			for _, r := range []*rides{r, other} {
 				r.flags = append(r.flags, "--source-prefix", r.topic+"/") // or that version would spend 13 s comparing the two
 				write(r, 0, 5)

@@ -46,10 +46,14 @@ Both topics must exist. See docs/guides/kafka.md.`,
 	mappingFlag(cmd, &source.Mapping)
 	flags.StringVar(&source.SchemaFile, "schema", "", "the .avsc or .proto `file` of values that have no schema registry's framing")
 	flags.StringVar(&source.Message, "message", "", "the `name` of their message, if --schema has several")
-	flags.BoolVar(&source.CountMapEntries, "count-map-entries", false, "the producers count a Protobuf map among the nested messages, as Confluent's Python serializer does")
+	countMapEntries := flags.Bool("count-map-entries", false, "whether the producers count a Protobuf map among the nested messages, as Confluent's Python serializer does (default: stop where it matters)")
+	flags.BoolVar(&source.EnumDefaults, "enum-defaults", false, "apply the defaults of Protobuf enums in a topic that version 4 began, as in any other")
+	flags.StringVar(&source.ReusedOffsets, "reused-offsets", kafka.StopAtReused, "what to do with a record whose offset has another event: stop, count (after Kafka was restored) or dead-letter")
 	flags.StringVar(&source.ReplacesIdentity, "replace-identity", "", "let the --mapping give records other identities than they had under this `scheme`, which the refusal names")
-	flags.StringArrayVar(&source.DistinctFrom, "distinct-from", nil, "state that this topic shares no records with those read under the identity of this `name`, or by \"offsets\"; any that it shares count twice (repeatable)")
+	flags.StringArrayVar(&source.DistinctFrom, "distinct-from", nil, "state that this topic shares no records with those read under the identity of this `name`, or with other topics that are read by \"offsets\"; any that it shares count twice (repeatable)")
 	flags.BoolVar(&source.WithoutTwin, "without-other-region", false, "start a new identity though the other region is cut off; any of the records that it reads under another count twice")
+	flags.BoolVar(&source.AllowCompacted, "allow-compacted", false, "read a compacted topic; records that Kafka removes before they are read never count")
+	flags.BoolVar(&source.AllowNoTopicID, "allow-no-topic-id", false, "read from brokers before Kafka 2.8, where a topic that is made again needs a new name")
 	flags.Func("from", "if the cluster has not read the topic yet, begin at this `time`: a duration ago such as 15m, or RFC 3339 (default: the topic's start)", func(text string) (err error) {
 		source.From, err = parseFrom(text)
 		return err
@@ -61,6 +65,9 @@ Both topics must exist. See docs/guides/kafka.md.`,
 		source.DeadLetters = cmp.Or(source.DeadLetters, c.topic+".dead")
 		if source.DeadLetters == c.topic {
 			return errors.New("--dead-letters must be another topic")
+		}
+		if flags.Changed("count-map-entries") {
+			source.CountMapEntries = countMapEntries
 		}
 		if source.Registry, err = registry.client(); err != nil {
 			return err

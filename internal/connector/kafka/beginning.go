@@ -20,8 +20,10 @@ import (
 )
 
 // readClaims say that the cluster has read the topic, and this life of it. Kafka deletes all that it has of a topic along with it.
-func (s *session) readClaims() []stored.Claim {
-	topic := fmt.Sprintf("read %q %q %q", s.Prefix, s.life.kafka, s.Topic)
+func (s *session) readClaims() []stored.Claim { return s.readClaimsOf(s.Prefix) }
+
+func (s *session) readClaimsOf(prefix string) []stored.Claim {
+	topic := fmt.Sprintf("read %q %q %q", prefix, s.life.kafka, s.Topic)
 	return []stored.Claim{{Source: registrySource, Content: topic}, {Source: registrySource, Content: fmt.Sprint(topic, s.life.topic)}}
 }
 

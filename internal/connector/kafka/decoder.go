@@ -24,7 +24,8 @@ type Encoding struct {
 	Registry *sr.Client       // or nil
 	// SchemaFile has the schema of Avro or Protobuf values without framing, and Message names one of Protobuf's.
 	SchemaFile, Message string
-	CountMapEntries     bool // see serde.Selection
+	CountMapEntries     *bool // see serde.Selection
+	EnumDefaults        bool  // likewise
 
 	version4 bool // see serde.Selection
 }
@@ -99,7 +100,7 @@ func (e Encoding) decoder() (_ *decoder, err error) {
 
 func (d *decoder) selection(paths []string, whole []int, e Encoding) serde.Selection {
 	return serde.Selection{Root: mapping.Field{Slots: whole, Within: mapping.FieldsOf(paths)}, JSON: mapping.NewJSONReader(paths), CheckName: d.CheckName,
-		Version4: e.version4, CountMapEntries: e.CountMapEntries}
+		Version4: e.version4, EnumDefaults: e.EnumDefaults, CountMapEntries: e.CountMapEntries}
 }
 
 func (e Encoding) registryFor(want serde.Selection) *serde.Registry {

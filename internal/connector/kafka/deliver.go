@@ -20,6 +20,11 @@ const maxChecksAtOnce = 4096
 // store returns nil once the cluster has stored or refused each event, with the dead letters of those that it has refused.
 func (s *session) store(ctx context.Context, runs []run) (dead []letter, _ error) {
 	for len(runs) > 0 {
+		if slices.ContainsFunc(runs, func(r run) bool { return r.second }) {
+			if err := s.announceSecondNames(ctx); err != nil {
+				return nil, err
+			}
+		}
 		answers, err := s.send(ctx, runs)
 		if err != nil {
 			return nil, err
@@ -83,8 +88,7 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 // heed returns what is to be sent in another way, and the dead letters of the events that the cluster has refused.
 func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead []letter, _ error) {
 	if client.ReasonOf(a.err) == client.IdentityReused {
-		again, dead = s.afterReuse(r)
-		return again, dead, nil
+		return s.afterReuse(r)
 	}
 	if refused, ok := errors.AsType[*client.Refused](a.err); ok {
 		for _, e := range refused.Events {
@@ -112,21 +116,22 @@ func (s *session) heed(ctx context.Context, r run, a answer) (again []run, dead 
 
 // afterReuse deals with a run in which some identity belongs to another event.
 // The cluster may have stored the rest, so each record is sent alone to learn which.
-func (s *session) afterReuse(r run) (again []run, dead []letter) {
-	switch {
-	case len(r.records) > 1:
-		return r.singles(), nil
-	case r.short:
-		return nil, []letter{{r.records[0], client.IdentityReused, shortNameShared}}
-	case s.decoder.Identity != nil:
-		if other, differs := s.otherContent(r); differs && !r.reread {
-			r.events, r.reread = []event.Event{other}, true
-			return []run{r}, nil
-		}
-		return nil, []letter{{r.records[0], client.IdentityReused, fieldsReused}}
+func (s *session) afterReuse(r run) (again []run, dead []letter, _ error) {
+	if len(r.records) > 1 {
+		return r.singles(), nil, nil
 	}
-	return nil, []letter{{r.records[0], client.IdentityReused, offsetReused}}
+	other, differs := s.withFareOf4(r)
+	if !differs && s.decoder.Identity != nil {
+		other, differs = s.otherContent(r)
+	}
+	switch {
+	case r.short:
+		return nil, []letter{{r.records[0], client.IdentityReused, shortNameShared}}, nil
+	case differs && r.firstTried == nil:
+		r.events, r.firstTried = []event.Event{other}, r.events
+		return []run{r}, nil, nil
+	case s.decoder.Identity != nil:
+		return nil, []letter{{r.records[0], client.IdentityReused, fieldsReused}}, nil
+	}
+	return s.afterReusedOffset(r)
 }
-
-const offsetReused = "the cluster has another event for this offset: either connectors of the topic differ in their --mapping, " +
-	"or Kafka was restored from copies of its disks, and this record has not counted"

@@ -57,7 +57,7 @@ func (s *session) checkDuplicates(ctx context.Context, r run, refused []letter) 
 			case covered[record]:
 				dead = append(dead, letter{record, client.IdentityReused, shortNameShared})
 			default:
-				again = append(again, run{r.source, firstSeq, true, sent, false}.only(i))
+				again = append(again, run{r.source, firstSeq, true, sent, nil, false}.only(i))
 			}
 		}
 	}

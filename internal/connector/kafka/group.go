@@ -90,7 +90,6 @@ func (s *session) othersGroup(cluster string) error {
 }
 
 // resume chooses where to read the partitions that the group has just given to this connector.
-// It goes by the session's context and not the rebalance's, so that what it learns from the cluster is kept.
 func (s *session) resume(ctx context.Context, assigned map[int32]kgo.Offset) error {
 	var starts map[int32]kgo.EpochOffset
 	var offsets map[int32]kadm.OffsetResponse
@@ -194,6 +193,12 @@ func (s *session) commit(ctx context.Context, consumer *kgo.Client) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	if err := s.checkNotRestored(ctx); err != nil {
+		if !errors.Is(err, errStartOver) && !errors.Is(err, context.Canceled) {
+			s.Logger.Warn("committing offsets", "group", s.group, "error", err)
+		}
+		return
+	}
 	ctx = kgo.PreCommitFnContext(ctx, func(req *kmsg.OffsetCommitRequest) error {
 		for _, topic := range req.Topics {
 			for i, p := range topic.Partitions {

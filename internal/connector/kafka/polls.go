@@ -93,6 +93,9 @@ func (s *session) announce(ctx context.Context, consumer *kgo.Client) error {
 
 // checkFetches fails if the records are not for this session to store.
 func (s *session) checkFetches(ctx context.Context, fetches kgo.Fetches) error {
+	if s.wentBack.Load() {
+		return errOffsetsWentBack
+	}
 	for _, fetch := range fetches {
 		for _, topic := range fetch.Topics {
 			if topic.TopicID != [16]byte{} && topic.TopicID != s.life.topic {
@@ -113,6 +116,9 @@ func (s *session) finish(ctx context.Context, p *poll) error {
 		if err := s.heedFailure(failure, p.fetchedAt); err != nil {
 			return err
 		}
+	}
+	if err := s.checkSkippedOffsets(ctx, p.fetches); err != nil {
+		return err
 	}
 	at := s.positions.all()
 	fetchedAt := p.fetchedAt

@@ -100,3 +100,11 @@ func (p *positions) committed(partition int32, at mark) {
 	defer p.mu.Unlock()
 	p.stored[partition] = at
 }
+
+// committedPast reports whether this connector has committed a later offset in one of its partitions.
+func (p *positions) committedPast(partition int32, offset int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, owned := p.next[partition]
+	return owned && p.stored[partition].Offset > offset
+}

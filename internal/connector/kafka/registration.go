@@ -140,11 +140,13 @@ func (s *session) register(ctx context.Context) error {
 	} else if !due {
 		return nil
 	}
-	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()), offsetsReplaced)
+	made, err := stored.WhichMade(ctx, s.Cluster, s.admittedClaim(), s.replacedClaim(s.ownScheme()), offsetsReplaced, s.secondNamesClaim())
 	if err != nil {
 		return err
 	}
 	admitted := made[0] || s.standing == inherited
+	s.admitted = admitted
+	s.hasSecondNames.Store(made[3])
 	if made[2] && s.scheme.By == byOffsets && s.standing != running {
 		admitted = false
 	}
@@ -169,7 +171,10 @@ func (s *session) renewRegistration(ctx context.Context, next registration) erro
 	next.renewedAt = time.Now()
 	brief, cancel := context.WithTimeout(ctx, 2*registerEvery)
 	defer cancel()
-	err := stored.Store(brief, s.Cluster, claims...)
+	err := s.registerTopic(brief)
+	if err == nil {
+		err = stored.Store(brief, s.Cluster, claims...)
+	}
 	if err == nil {
 		s.registration = next
 	} else if brief.Err() != nil && ctx.Err() == nil {
@@ -192,6 +197,9 @@ func (s *session) admit(ctx context.Context) (cutOff bool, _ error) {
 			if err = pause(ctx, giveWayFor); err == nil {
 				_, cutOff, err = s.checkSchemes(ctx)
 			}
+		}
+		if err == nil && (!cutOff || alone) {
+			err = s.registerTopic(ctx)
 		}
 		if err == nil && (!cutOff || alone) {
 			if err = stored.Store(ctx, s.Cluster, s.schemeClaims()...); err == nil {
@@ -259,7 +267,7 @@ func (s *session) checkSchemes(ctx context.Context) (replaced []stored.Claim, cu
 			"To change a topic's identities, see docs/guides/kafka.md",
 			errOtherScheme, own.describe(), strings.Join(rivals, " and by "), strings.Join(slices.Compact(flags), " "))
 	}
-	return replaced, cutOff, nil
+	return replaced, cutOff, s.checkOtherTopics(ctx, registered)
 }
 
 func (n namedScheme) describe() string {

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/connector/serde"
+	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // errGuessedOtherwise keeps one identity from holding two events.
@@ -21,11 +24,13 @@ type run struct {
 	firstSeq uint64
 	short    bool // the source is a short name
 	stretch
-	reread bool // its one event was refused, and is now that of the other reading
+	// firstTried is the run's one event, if that was refused and events now has another reading's.
+	firstTried []event.Event
+	second     bool // the source is a second name, for offsets that Kafka has reused
 }
 
 func (r run) part(from, to int) run {
-	return run{r.source, r.firstSeq + uint64(from), r.short, stretch{r.records[from:to], r.events[from:to]}, r.reread}
+	return run{r.source, r.firstSeq + uint64(from), r.short, stretch{r.records[from:to], r.events[from:to]}, r.firstTried, r.second}
 }
 
 func (r run) only(i int) run { return r.part(i, i+1) }
@@ -46,6 +51,11 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 	if err != nil {
 		return nil, nil, err
 	}
+	for i, err := range d.shapes[0].errs {
+		if errors.Is(err, serde.ErrUnsettled) {
+			return nil, nil, fmt.Errorf("offset %d of partition %d: %w", records[i].Offset, records[i].Partition, err)
+		}
+	}
 	if err := s.register(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -63,7 +73,8 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 		}
 		runs = append(runs, more...)
 	}
-	return runs, append(dead, s.misfits(d)...), nil
+	runs, err = s.keepSecondNames(ctx, runs)
+	return runs, append(dead, s.misfits(d)...), err
 }
 
 // misfits returns a letter for each distinct fault of each record, and counts the records that every shape skips.
@@ -128,7 +139,7 @@ func (s *session) appendEpoch(runs []run, b boundary, records []*kgo.Record, c c
 		for to < len(records) && c.errs[to] == nil && records[to].Offset == records[to-1].Offset+1 && b.isShort(records[to]) == short {
 			to++
 		}
-		runs = append(runs, run{sources[short], uint64(records[from].Offset), short, stretch{records[from:to], c.events[from:to]}, false})
+		runs = append(runs, run{source: sources[short], firstSeq: uint64(records[from].Offset), short: short, stretch: stretch{records[from:to], c.events[from:to]}})
 	}
 	return runs
 }

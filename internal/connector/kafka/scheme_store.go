@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ import (
 )
 
 // storedSchemes is the metadata of one of the topic's partitions, in a group that no connector reads with.
-// Its maps are by --source-prefix, since a reading under another is meant to count again.
+// Its maps are by --source-prefix, since a reading under another gives the records other names.
 type storedSchemes struct {
 	lifeStamp
 	ByPrefix map[string]storedScheme    `json:"by_prefix,omitempty"` // only in partition 0
@@ -88,11 +89,18 @@ func (s *session) claimScheme(ctx context.Context) error {
 		}
 	}
 	s.useReading(update.byPartition[0].ByPrefix[s.Prefix].Reading)
+	if s.reading != mendedReading {
+		if err := s.decoder.CheckSameUnder4(); err != nil {
+			return fmt.Errorf("%w: %w", errDefaultsOf4, err)
+		}
+	}
 	s.adviseOnReading()
 	s.standing = running
 	s.leaveTrace(ctx)
 	return stored.Store(ctx, s.Cluster, s.runningClaims()...)
 }
+
+var errDefaultsOf4 = errors.New("this topic keeps the reading of version 4, so the --mapping of all its sources must say more")
 
 // explainForbidden is for an error of the registry.
 func explainForbidden(err error) error {
@@ -147,6 +155,10 @@ func (s *session) withOwnScheme(ctx context.Context) (schemeUpdate, error) {
 	if err != nil {
 		return update, err
 	}
+	if err := s.checkOtherPrefixes(ctx, first.ByPrefix); err != nil {
+		return update, err
+	}
+	update.claims = append(update.claims, s.prefixClaim(s.Prefix))
 	was := first.ByPrefix[s.Prefix]
 	claimed := was.By != ""
 	floors := map[int32]kgo.EpochOffset{}

@@ -42,6 +42,10 @@ type session struct {
 	decoder     *decoder     // the Source's, under that reading
 	partitions  atomic.Int32 // how many the topic has
 
+	wentBack       atomic.Bool // see checkNotRestored
+	hasSecondNames atomic.Bool // see secondNamesClaim
+	policyHidden   atomic.Bool // the brokers won't say whether they compact the topic
+
 	kafka      *kgo.Client // for all but the group and its fetches
 	admin      *kadm.Client
 	consumer   atomic.Pointer[kgo.Client] // nil until the session joins its group
@@ -53,6 +57,7 @@ type session struct {
 
 	registration registration // owned by the goroutine that fetches, once there is one
 	standing     standing
+	admitted     bool // at the last renewal, the cluster remembered admitting the topic
 	unannounced  bool // version 4 is known not to have announced this identity
 }
 
@@ -91,6 +96,9 @@ func (s *session) prepare(ctx context.Context) error {
 		return err
 	}
 	s.life = lifeOf(metadata, s.Topic)
+	if err := cmp.Or(s.checkTopicID(), s.checkCleanupPolicy(ctx)); err != nil {
+		return err
+	}
 	s.names = &names{kafka: s.kafka, admin: s.admin, prefix: s.Prefix, topic: s.Topic, life: s.life, store: groupPrefix + s.cluster,
 		askCluster: s.askCluster, boundaries: map[int32]boundary{}}
 	s.group, s.names.earlierGroup = s.groups(s.cluster)
@@ -155,8 +163,15 @@ func (s *session) join(ctx context.Context) (*kgo.Client, error) {
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.KeepControlRecords(),                          // a transaction's marker moves the position past what was aborted
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // where no broker can say where a log was cut: reading again is safe
-		kgo.AdjustFetchOffsetsFn(func(_ context.Context, assigned map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
-			return assigned, s.resume(ctx, assigned[s.Topic])
+		kgo.AdjustFetchOffsetsFn(func(untilRebalance context.Context, assigned map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+			brief, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(untilRebalance, cancel)() // or the group's next rebalance would wait for this connector
+			err := s.resume(brief, assigned[s.Topic])
+			if err != nil && untilRebalance.Err() != nil {
+				err = untilRebalance.Err() // at which the client asks again after the rebalance
+			}
+			return assigned, err
 		}),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, consumer *kgo.Client, revoked map[string][]int32) {
 			s.commit(ctx, consumer)

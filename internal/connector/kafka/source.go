@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,10 @@ type Source struct {
 	DistinctFrom []string
 	// WithoutTwin is the user's word that the other region, while it is cut off, reads none of the topic's records under other identities.
 	WithoutTwin bool
+	// AllowCompacted and AllowNoTopicID accept a topic in which records could be lost unnoticed.
+	AllowCompacted, AllowNoTopicID bool
+	// ReusedOffsets says what to do with a record whose offset has another event. Empty is StopAtReused.
+	ReusedOffsets string
 
 	decoder  *decoder
 	decoder4 *decoder // for what version 4 began
@@ -54,6 +59,9 @@ func (s *Source) Register(metrics prometheus.Registerer) {
 
 // Check refuses settings that are at odds. It needs no cluster, and must come before Run.
 func (s *Source) Check() (err error) {
+	if !slices.Contains([]string{"", StopAtReused, CountReused, DeadLetterOnReused}, s.ReusedOffsets) {
+		return errors.New("--reused-offsets must be stop, count or dead-letter")
+	}
 	if s.decoder, err = s.Encoding.decoder(); err != nil {
 		return err
 	}

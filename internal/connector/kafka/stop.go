@@ -55,7 +55,9 @@ func (s *session) commitUntil(ctx context.Context, consumer *kgo.Client, done fu
 		if err := pause(ctx, wait); err != nil {
 			return err
 		}
-		s.commit(ctx, consumer)
+		if s.commit(ctx, consumer); s.wentBack.Load() {
+			return errOffsetsWentBack
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -9,8 +10,8 @@ import (
 
 // survey is what the brokers say that no poll does, because no record comes with it.
 type survey struct {
-	madeAnew bool
-	gaps     map[int32]gap
+	stop error // why the session must end
+	gaps map[int32]gap
 }
 
 // gap is a partition's offsets [from, to), which hold nothing to read. Those below start have expired.
@@ -37,7 +38,10 @@ func (s *session) survey(ctx context.Context) survey {
 		return survey{}
 	}
 	if lifeOf(metadata, s.Topic) != s.life {
-		return survey{madeAnew: true}
+		return survey{stop: errMadeAnew}
+	}
+	if err := s.checkCleanupPolicy(brief); errors.Is(err, errUnsafeTopic) {
+		return survey{stop: err}
 	}
 	if n := int32(len(metadata.Topics[s.Topic].Partitions)); n > s.partitions.Load() {
 		s.partitions.Store(n)
@@ -63,8 +67,8 @@ func (s *session) survey(ctx context.Context) survey {
 }
 
 func (s *session) heedSurvey(surveyed survey) error {
-	if surveyed.madeAnew {
-		return errMadeAnew
+	if surveyed.stop != nil {
+		return surveyed.stop
 	}
 	now := time.Now()
 	at := s.positions.all()

@@ -96,7 +96,7 @@ func needsOperator(err error) bool {
 	verdict, answered := errors.AsType[*kerr.Error](err)
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return answered && !verdict.Retriable || distrusted || errors.Is(err, errOthersGroup) || errors.Is(err, errOthersTopic) || errors.Is(err, errOtherScheme) ||
-		errors.Is(err, serde.ErrRefused) || errors.Is(err, ErrLogin) || client.ReasonOf(err) != ""
+		errors.Is(err, errUnsafeTopic) || errors.Is(err, errDefaultsOf4) || errors.Is(err, serde.ErrRefused) || errors.Is(err, ErrLogin) || client.ReasonOf(err) != ""
 }
 
 // checkTopics fails at the start, rather than at the first record that needs a topic.

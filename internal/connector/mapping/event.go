@@ -104,7 +104,7 @@ func (s *Shape) time(record Record, written time.Time) (t event.Millis, err erro
 		t, err = read(value.String())
 	}
 	if err != nil {
-		if !s.Time.Prompt && !s.version4 {
+		if !s.isPrompt() {
 			written = time.Time{}
 		}
 		if t, err = nearWriting(t, err, written); err != nil {

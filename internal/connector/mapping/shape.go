@@ -19,7 +19,7 @@ type Shape struct {
 	Time struct {
 		From         Place
 		Format, Zone string
-		Prompt       bool // a record's Kafka timestamp is near its time, and so can settle the hour that repeats
+		Prompt       *bool // a record's Kafka timestamp is near its time, and so can settle the hour that repeats
 	}
 
 	Cell, Lat, Lng Place
@@ -135,7 +135,7 @@ func (s Shape) over(defaults Shape) Shape {
 	if !s.Time.From.given() {
 		s.Time.From = defaults.Time.From
 	}
-	s.Time.Prompt = s.Time.Prompt || defaults.Time.Prompt
+	s.Time.Prompt = cmp.Or(s.Time.Prompt, defaults.Time.Prompt)
 	if s.Fare.For == nil {
 		s.Fare.For = defaults.Fare.For
 	}

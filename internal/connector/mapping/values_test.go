@@ -167,7 +167,7 @@ func TestARecordMayRepeatOnlyAKeyThatTheMappingDoesNotRead(t *testing.T) {
 
 func TestTheTimeOfWritingDecidesTheHourThatRepeats(t *testing.T) {
 	m := must(Parse([]byte(fromGuide("yaml")[1])))
-	m.Shapes[0].Time.Prompt = true
+	m.Shapes[0].Time.Prompt = new(true)
 	first := time.UnixMilli(1825565400000)
 	for after, want := range map[time.Duration]string{
 		-time.Second: "1825565400000", 10 * time.Minute: "1825565400000", time.Hour: "1825569000000", 70 * time.Minute: "1825569000000",

@@ -1,6 +1,7 @@
 package serde
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,46 +16,76 @@ import (
 
 // messageTree has a reader for each message of a file, in the order in which they are declared and nested.
 type messageTree struct {
-	read   Reader
-	nested []messageTree
+	read Reader
+	// nested leaves out the entries that the compiler adds for maps, and withEntries has a nil for each.
+	nested, withEntries []*messageTree
 }
 
-func treesOf(messages protoreflect.MessageDescriptors, declared func(protoreflect.MessageDescriptor) bool, want Selection) (trees []messageTree) {
+func (t *messageTree) add(messages protoreflect.MessageDescriptors, declared func(protoreflect.MessageDescriptor) bool, want Selection) *messageTree {
 	for i := range messages.Len() {
-		if !want.Version4 && !want.CountMapEntries && !declared(messages.Get(i)) {
-			continue
+		var child *messageTree
+		if message := messages.Get(i); declared(message) {
+			read, err := newMessageReader(message, want)
+			if err != nil {
+				read = failing(err)
+			}
+			child = (&messageTree{read: read}).add(message.Messages(), declared, want)
+			t.nested = append(t.nested, child)
 		}
-		read, err := newMessageReader(messages.Get(i), want)
-		if err != nil {
-			read = failing(err)
-		}
-		trees = append(trees, messageTree{read, treesOf(messages.Get(i).Messages(), declared, want)})
+		t.withEntries = append(t.withEntries, child)
 	}
-	return trees
+	return t
 }
 
-var errMessageIndex = errors.New("protobuf: the record's message indexes name no message of its schema; if its serializer counts maps among the nested messages, give --count-map-entries")
+// child returns nil if there is no such message, or if t is nil.
+func (t *messageTree) child(index int64, countEntries bool) *messageTree {
+	if t == nil {
+		return nil
+	}
+	children := t.nested
+	if countEntries {
+		children = t.withEntries
+	}
+	if index < 0 || index >= int64(len(children)) {
+		return nil
+	}
+	return children[index]
+}
+
+var errMessageIndex = errors.New("protobuf: the record's message indexes name no message of its schema; check --count-map-entries, if it is given")
 
 // newFileReader reads records that begin with the indexes of their message in the text of a file.
 func newFileReader(file protoreflect.FileDescriptor, text string, want Selection) Reader {
-	root := messageTree{nested: treesOf(file.Messages(), declares(text), want)}
+	root := new(messageTree).add(file.Messages(), declares(text), want)
 	return func(data []byte, record mapping.Record) error {
 		depth, size := binary.Varint(data)
-		if size <= 0 || depth < 0 || len(root.nested) == 0 {
+		if size <= 0 || depth < 0 {
 			return errMessageIndex
 		}
 		data = data[size:]
-		tree := &root
+		byText, byEntries := root, root
 		if depth == 0 { // short for the first message
-			tree = &root.nested[0]
+			byText, byEntries = root.child(0, false), root.child(0, true)
 		}
 		for range depth {
 			index, size := binary.Varint(data)
-			if size <= 0 || index < 0 || index >= int64(len(tree.nested)) {
+			if size <= 0 {
 				return errMessageIndex
 			}
 			data = data[size:]
-			tree = &tree.nested[index]
+			byText, byEntries = byText.child(index, false), byEntries.child(index, true)
+		}
+		tree := cmp.Or(byText, byEntries)
+		switch counts := want.CountMapEntries; {
+		case counts != nil && *counts:
+			tree = byEntries
+		case counts != nil:
+			tree = byText
+		case byEntries != nil && byEntries != tree:
+			return errNumbering
+		}
+		if tree == nil {
+			return errMessageIndex
 		}
 		return tree.read(data, record)
 	}

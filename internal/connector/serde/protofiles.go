@@ -37,7 +37,8 @@ type protoLinker struct {
 	files  protoregistry.Files
 	begun  []string
 
-	version4 bool // see Selection
+	dropDefaults bool // of enums, as version 4 did
+	keptDefaults bool // some enum has one
 }
 
 func (l *protoLinker) compile(path, text string) (protoreflect.FileDescriptor, error) {
@@ -46,8 +47,8 @@ func (l *protoLinker) compile(path, text string) (protoreflect.FileDescriptor, e
 	if err != nil {
 		return nil, err
 	}
-	if !l.version4 {
-		keepEnumDefaults(parsed.MessageType)
+	if !l.dropDefaults {
+		l.keepEnumDefaults(parsed.MessageType)
 	}
 	for _, imported := range parsed.Dependency {
 		if err := l.link(imported); err != nil {
@@ -103,16 +104,16 @@ func parseProto(path, text string) (*descriptorpb.FileDescriptorProto, error) {
 }
 
 // keepEnumDefaults sets the defaults that can't be interpreted before a field is known to be an enum.
-func keepEnumDefaults(messages []*descriptorpb.DescriptorProto) {
+func (l *protoLinker) keepEnumDefaults(messages []*descriptorpb.DescriptorProto) {
 	for _, message := range messages {
 		for _, field := range message.Field {
 			for _, option := range field.GetOptions().GetUninterpretedOption() {
 				if name := option.Name[0]; name.GetNamePart() == "default" && !name.GetIsExtension() {
-					field.DefaultValue = option.IdentifierValue
+					field.DefaultValue, l.keptDefaults = option.IdentifierValue, true
 				}
 			}
 		}
-		keepEnumDefaults(message.NestedType)
+		l.keepEnumDefaults(message.NestedType)
 	}
 }
 
@@ -130,7 +131,7 @@ func loadProtobuf(path, text, message string, want Selection) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	linker := protoLinker{version4: want.Version4, source: func(imported string) (string, bool) {
+	source := func(imported string) (string, bool) {
 		for dir := path; dir != filepath.Dir(dir); {
 			dir = filepath.Dir(dir)
 			if text, err := textfile.ReadFile(filepath.Join(dir, imported)); err == nil {
@@ -138,8 +139,14 @@ func loadProtobuf(path, text, message string, want Selection) (Reader, error) {
 			}
 		}
 		return "", false
-	}}
-	file, err := linker.compile(filepath.Base(path), text)
+	}
+	return withEnumDefaults(want, source, func(linker *protoLinker) (Reader, error) {
+		return linker.messageReader(filepath.Base(path), text, message, want)
+	})
+}
+
+func (l *protoLinker) messageReader(path, text, message string, want Selection) (Reader, error) {
+	file, err := l.compile(path, text)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +154,7 @@ func loadProtobuf(path, text, message string, want Selection) (Reader, error) {
 		return newMessageReader(file.Messages().Get(0), want)
 	}
 	for _, name := range []string{message, string(file.Package()) + "." + message} {
-		found, _ := linker.files.FindDescriptorByName(protoreflect.FullName(name))
+		found, _ := l.files.FindDescriptorByName(protoreflect.FullName(name))
 		if descriptor, ok := found.(protoreflect.MessageDescriptor); ok {
 			return newMessageReader(descriptor, want)
 		}

@@ -201,13 +201,15 @@ func (c *closure) reader(format sr.SchemaType, want Selection) (Reader, error) {
 	case sr.TypeAvro:
 		return newAvroReader(c.texts, want)
 	}
-	linker := protoLinker{version4: want.Version4, source: func(path string) (string, bool) {
+	source := func(path string) (string, bool) {
 		i := slices.Index(c.names, path)
 		return c.texts[max(i, 0)], i >= 0
-	}}
-	file, err := linker.compile(c.names[len(c.names)-1], c.texts[len(c.texts)-1])
-	if err != nil {
-		return nil, err
 	}
-	return newFileReader(file, c.texts[len(c.texts)-1], want), nil
+	return withEnumDefaults(want, source, func(linker *protoLinker) (Reader, error) {
+		file, err := linker.compile(c.names[len(c.names)-1], c.texts[len(c.texts)-1])
+		if err != nil {
+			return nil, err
+		}
+		return newFileReader(file, c.texts[len(c.texts)-1], want), nil
+	})
 }

@@ -26,10 +26,12 @@ type Selection struct {
 	CheckName func(string) error
 	// Found, if set, is told the number or position of each wanted field, by the names that lead to it.
 	Found func(path []string, number int)
-	// Version4 reads Protobuf as that version did: it numbers a map's entry among the messages, and ignores an enum's default.
-	Version4 bool
+	// Version4 is for a topic that version 4 began, which ignored the default of a Protobuf enum.
+	// A record that such a default changes fails with ErrUnsettled, unless EnumDefaults is set.
+	Version4, EnumDefaults bool
 	// CountMapEntries numbers a map's entry among the messages though the schema's text lacks it, as some serializers do.
-	CountMapEntries bool
+	// If it is nil, a record that would be another message each way fails with ErrUnsettled.
+	CountMapEntries *bool
 }
 
 // ReadJSON is the Reader of JSON. The whole value, if that is wanted, may also be a string or a number, as keys are.

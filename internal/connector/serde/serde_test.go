@@ -31,7 +31,7 @@ func must[T any](v T, err error) T {
 // selecting wants some paths, and in the last slot the whole value.
 func selecting(paths string) Selection {
 	list := strings.Fields(paths)
-	return Selection{mapping.Field{Slots: []int{len(list)}, Within: mapping.FieldsOf(list)}, mapping.NewJSONReader(list), func(string) error { return nil }, nil, false, false}
+	return Selection{Root: mapping.Field{Slots: []int{len(list)}, Within: mapping.FieldsOf(list)}, JSON: mapping.NewJSONReader(list), CheckName: func(string) error { return nil }}
 }
 
 // found lists the values that a reader finds, or gives its error.

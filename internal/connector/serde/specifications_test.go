@@ -1,6 +1,7 @@
 package serde
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestSchemasAreReadAsTheirSpecificationsSay(t *testing.T) {
 	}{
 		{sr.TypeProtobuf, `syntax = "proto2"; enum S { LIVE = 1; DRAFT = 2; } message R { optional S n = 1 [default = DRAFT]; }`, "\x00", "n=DRAFT whole=R"},
 		{sr.TypeProtobuf, `syntax = "proto3"; import "google/type/date.proto"; message R { int32 n = 1; oneof o { google.type.Date d = 2; } }`, "\x00\x08\x07\x12\x00", "n=7 whole=R"},
-		{sr.TypeProtobuf, `syntax = "proto3"; message E { map<string, string> tags = 1; ` + nested, "\x04\x00\x02\x08\x07", "n=7 whole=E.B"},
+		{sr.TypeProtobuf, `syntax = "proto3"; message E { map<string, string> tags = 1; ` + nested, "\x04\x00\x00\x08\x07", "n=7 whole=E.A"},
 		{sr.TypeProtobuf, `syntax = "proto3"; message E { repeated TagsEntry tags = 1; message TagsEntry { option map_entry = true; string key = 1; string value = 2; } ` + nested,
 			"\x04\x00\x02\x08\x07", "n=7 whole=E.A"},
 		{sr.TypeAvro, withField(`"type": ["null", {"type": "bytes", "logicalType": "decimal", "scale": 2}]`), "\x0e\x00", "n=7 whole=R"},
@@ -51,14 +52,18 @@ func TestAConditionTakesATypesAliasAndAFloatAtItsBound(t *testing.T) {
 	}
 }
 
-func TestATopicThatVersion4BeganKeepsItsProtobuf(t *testing.T) {
-	want := selecting("n")
-	want.Version4 = true
+func TestATopicThatVersion4BeganStopsAtAnEnumsDefaultUntilTold(t *testing.T) {
 	const schema = `syntax = "proto2"; enum S { LIVE = 1; DRAFT = 2; }
-  message E { map<string, string> tags = 1; message A { optional S n = 1 [default = DRAFT]; } message B {} }`
-	read := must((&closure{names: []string{"s"}, texts: []string{schema}}).reader(sr.TypeProtobuf, want))
-	if got := found(read, "n", []byte("\x04\x00\x02")); got != "whole=E.A" {
-		t.Error(got)
+  message E { optional S n = 1 [default = DRAFT]; optional S unread = 2 [default = DRAFT]; }`
+	read := func(data string, enumDefaults bool) string {
+		want := selecting("n")
+		want.Version4, want.EnumDefaults = true, enumDefaults
+		return found(must((&closure{names: []string{"s"}, texts: []string{schema}}).reader(sr.TypeProtobuf, want)), "n", []byte(data))
+	}
+	for got, want := range map[string]string{read("\x00", false): "--enum-defaults", read("\x00", true): "n=DRAFT", read("\x00\x08\x01", false): "n=LIVE"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }
 
@@ -72,17 +77,41 @@ const (
 
 var pythonsRecords = map[string]string{"E.A": "\x04\x00\x02\x08\x07", "E.B": "\x04\x00\x04\x08\x07\x10\x01", "E.C": "\x04\x00\x06\x08\x07"}
 
-func readPythons(schema, message string, countMapEntries bool) string {
+func readPythons(schema, message string, countMapEntries *bool) string {
 	want := selecting("n")
 	want.CountMapEntries = countMapEntries
 	return found(must((&closure{names: []string{"s"}, texts: []string{schema}}).reader(sr.TypeProtobuf, want)), "n", []byte(pythonsRecords[message]))
 }
 
 func TestPythonsSerializerIsReadAfterAMap(t *testing.T) {
-	for schema, countMapEntries := range map[string]bool{pythonsDescriptor: false, pythonsText: true} {
+	for schema, countMapEntries := range map[string]*bool{pythonsDescriptor: nil, pythonsText: new(true)} {
 		for message := range pythonsRecords {
 			if got := readPythons(schema, message, countMapEntries); got != "n=7 whole="+message {
 				t.Errorf("%s is read as %s under %s", message, got, schema)
+			}
+		}
+	}
+}
+
+func TestANestedMessageAfterAMapIsNeverTakenForItsNeighbour(t *testing.T) {
+	for _, version4 := range []bool{false, true} {
+		for _, c := range []struct {
+			data   string
+			counts *bool
+			want   string
+		}{
+			{"\x04\x00\x00", nil, "whole=E.A"}, // no serializer writes a map's entry
+			{"\x04\x00\x02", nil, "--count-map-entries=false"},
+			{"\x04\x00\x02", new(false), "whole=E.B"},
+			{"\x04\x00\x02", new(true), "whole=E.A"},
+			{"\x04\x00\x06", nil, "whole=E.C"}, // the text has no fourth
+			{"\x04\x00\x06", new(false), "name no message"},
+		} {
+			want := selecting("n")
+			want.Version4, want.CountMapEntries = version4, c.counts
+			read := must((&closure{names: []string{"s"}, texts: []string{pythonsText}}).reader(sr.TypeProtobuf, want))
+			if got := found(read, "n", []byte(c.data)); !strings.Contains(got, c.want) {
+				t.Errorf("%x is read as %s, want %s", c.data, got, c.want)
 			}
 		}
 	}
