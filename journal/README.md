@@ -11,6 +11,9 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [repeated-records](repeated-records.md) | How `send` finds that a changed file has records which were sent |
 | [old-programs](old-programs.md) | How nodes tell programs before version 5 from other senders, and where their stored names end |
 | [a-watermark-that-fell](runs/a-watermark-that-fell.md) | Why a watermark once fell by 10.9 s |
+| [tests-without-chance](tests-without-chance.md) | Deadlines, fixed seeds, and limits in place of marks that couldn't fail |
+| [topics-by-offset](topics-by-offset.md) | Why the Kafka source stops at a mirror, a second prefix, compaction and version 4's defaults |
+| [one-dialer](one-dialer.md) | Names, stale addresses, nodes that take no new connections, and when status advises a drastic step |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |

@@ -10,8 +10,8 @@ after `--max 2`, setting `--step` for an airport took it from 2.0 to 5.0; and a 
 | Put the copy before partial overlaps too | Then the overlap loses the other rule's `max`, which is the first bug again |
 | **Copy the covering rule, and give each partial overlap an edited copy of its own rule** | Chosen. Each cell in the area keeps its other fields and takes the change, unless a narrower rule prices it |
 
-A second `policy set` of the same area would take the overlap's rule for a narrower one, and leave it behind. Rules have no field that says who made them. So a rule counts as a mere overlap if it covers exactly what two other rules share, and has no value that is in neither.
-A user's own rule of just that shape follows a later change too. That was judged better than a maximum that doesn't bind.
+From then on the overlap's rule is a narrower rule like any other. The first version guessed, from a rule's shape and values, that `policy set` had made it, and let it follow later changes.
+The outside check loosened a user's own rule that way in four commands, so the guess was deleted.
 
 Narrower rules are never edited, even where they leave the field out. The command names them.
 

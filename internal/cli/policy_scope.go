@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -79,7 +78,7 @@ func warnOfHiddenRules(out io.Writer, rules []*apiv1.Rule) {
 //
 //  1. It has the target's scope. It is edited, and no later rule matters.
 //  2. It is wider. An edited copy with the target's scope goes before it, and no later rule matters.
-//  3. It is narrower. It stays as it is, unless it is only the result of an earlier case 4.
+//  3. It is narrower. It stays as it is.
 //  4. It overlaps in part. An edited copy for the overlap goes before it.
 func setRule(rules []*apiv1.Rule, target *apiv1.Rule, edit func(*apiv1.Rule)) (edited []*apiv1.Rule, narrower []int) {
 	wanted := scopeOf(target)
@@ -105,8 +104,6 @@ func setRule(rules []*apiv1.Rule, target *apiv1.Rule, edit func(*apiv1.Rule)) (e
 		case !wanted.covers(scope):
 			addCopy(r, sharedAreas(r, target, shared), shared.product)
 			edited = append(edited, r)
-		case isOnlyAnOverlap(r, wanted, rules):
-			addCopy(r, r.Areas, r.Product)
 		default:
 			narrower = append(narrower, len(edited))
 			edited = append(edited, r)
@@ -125,41 +122,4 @@ func sharedAreas(a, b *apiv1.Rule, shared ruleScope) []string {
 		}
 	}
 	return shared.cells.areas()
-}
-
-// isOnlyAnOverlap reports whether r is what setRule makes where the wanted scope's rule meets
-// another: r covers just their overlap, and each of its fields is from one of the two.
-func isOnlyAnOverlap(r *apiv1.Rule, wanted ruleScope, rules []*apiv1.Rule) bool {
-	own := slices.IndexFunc(rules, func(o *apiv1.Rule) bool { return scopeOf(o).equals(wanted) })
-	if own < 0 {
-		return false
-	}
-	scope := scopeOf(r)
-	return slices.ContainsFunc(rules, func(other *apiv1.Rule) bool {
-		otherScope := scopeOf(other)
-		if wanted.covers(otherScope) || otherScope.covers(wanted) {
-			return false
-		}
-		shared, overlaps := otherScope.overlap(wanted)
-		return overlaps && shared.equals(scope) && takesEachFieldFrom(r, rules[own], other)
-	})
-}
-
-// takesEachFieldFrom reports whether each of r's fields, apart from its scope, equals a's or b's.
-func takesEachFieldFrom(r, a, b *apiv1.Rule) bool {
-	fields := r.ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		field := fields.Get(i)
-		if field.Name() == "areas" || field.Name() == "product" {
-			continue
-		}
-		same := func(other *apiv1.Rule) bool {
-			ours, theirs := r.ProtoReflect(), other.ProtoReflect()
-			return ours.Has(field) == theirs.Has(field) && ours.Get(field).Equal(theirs.Get(field))
-		}
-		if !same(a) && !same(b) {
-			return false
-		}
-	}
-	return true
 }

@@ -54,7 +54,7 @@ func TestPolicySetLoosensNothingThatItWasNotToldTo(t *testing.T) {
 		"a new rule keeps the maximum that covered it": {[]order{{"", "", setMax(2)}, {testAirport, "", setStep(0.4)}}, 2, 0.4},
 		"a city doesn't hide its airport":              {[]order{{testAirport, "", setMax(1.5)}, {testCity, "", setMax(3)}}, 1.5, 0},
 		"an area keeps a product's maximum":            {[]order{{"", "pool", setMax(2)}, {testAirport, "", setStep(0.4)}}, 2, 0.4},
-		"an overlap follows later changes of both":     {[]order{{"", "pool", setMax(4)}, {testAirport, "", setStep(0.4)}, {testAirport, "", setStep(0.2)}, {"", "pool", setMax(3)}}, 3, 0.2},
+		"a narrower rule with equal values stays":      {[]order{{testAirport, "", setMax(2)}, {testAirport, "pool", setMax(2)}, {"", "pool", setStep(0.2)}, {testAirport, "", setMax(4)}}, 2, 0},
 		"an overlap with a value of its own stays":     {[]order{{"", "pool", setMax(4)}, {testAirport, "", setMax(2)}, {testAirport, "pool", setMax(1.5)}, {testAirport, "", setMax(3)}}, 1.5, 0},
 	} {
 		var rules []*apiv1.Rule

@@ -2,28 +2,28 @@ package checkpoint
 
 import (
 	"errors"
-	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// reservesNothing is a real disk whose Preallocate quietly does nothing.
-type reservesNothing struct{ vfs.FS }
+// crampedDisk keeps what a failed allocation has taken, as ext4 does.
+type crampedDisk struct{ vfs.FS }
+type crampedFile struct{ zeroFilled }
 
-func (d reservesNothing) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (d crampedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
-	return unreserved{file}, err
+	return crampedFile{zeroFilled{file}}, err
 }
 
-type unreserved struct{ vfs.File }
+func (f crampedFile) Preallocate(offset, length int64) error {
+	return errors.Join(f.zeroFilled.Preallocate(offset, length/2), syscall.ENOSPC)
+}
 
-func (unreserved) Preallocate(_, _ int64) error { return nil }
-
-func TestABallastThatHoldsNoBlocksIsNotCountedOn(t *testing.T) {
-	path := filepath.Join(t.TempDir(), ballastName)
-	err := allocate(reservesNothing{vfs.Default}, path, 1<<20)
-	if !errors.Is(err, errNothingReserved) || leftBallast(vfs.Default, path) != 0 {
-		t.Errorf("got %v, and a ballast of %d", err, leftBallast(vfs.Default, path))
+func TestABallastThatDoesNotFitTakesNoRoom(t *testing.T) {
+	disk := crampedDisk{vfs.NewMem()}
+	if err := allocate(disk, ballastName, 1000); !errors.Is(err, syscall.ENOSPC) || leftBallast(disk, ballastName) != 0 {
+		t.Errorf("the file is left after %v", err)
 	}
 }
