@@ -23,3 +23,7 @@ The checking pass now works out cells. Leaving them out was considered, but sign
 
 **What is left.** Two runs that begin within a moment of each other don't see each other. In a cut `send` asks each region that it reaches within 2 s, and goes on without the other: to wait would stop every plain file in a cut.
 Files that version 5 sent left no claims.
+
+**The outside check** sent slices of 200 lines from a file of 20,000, and 10 of 16 counted again. A file now claims 128 hashes in place of 32, which by the formula takes such a miss from 72% to 28%, at two more pages for each hash. That narrows the hole and doesn't close it.
+Only a record of every event would, which is what an `identity` is. Checking again after the claim doesn't mend two runs that begin together either: each would advise the other's source.
+Not tried: the logs keep a digest of each event that isn't vouched for. A call that lists them would let `send` compare a file exactly with the earlier files that share a minute with it. The hole is listed as CONN-2803.

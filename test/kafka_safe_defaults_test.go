@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -286,4 +287,21 @@ func TestASourceThatCannotFindItsOffsetsHoldsUpNoRebalance(t *testing.T) {
 	})
 	mended.Store(true)
 	r.readBy(7, first, second)
+}
+
+func TestASourceStopsAtANumberThatACopyCouldSpellOtherwise(t *testing.T) {
+	long(t)
+	b, _ := fakeBroker(t)
+	r := newRides(t, newCluster(t), b, 1)
+	records := r.records(0, 1)
+	records[0].Value = append([]byte(`{"trip": "7.50", `), records[0].Value[1:]...)
+	r.write(records)
+	mapping := func(more string) string {
+		file := filepath.Join(t.TempDir(), "mapping.yaml")
+		const rest = `time: {from: time_ms, format: unix_ms}, cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: time_ms}`
+		must(t, os.WriteFile(file, []byte("{identity: {name: trips, id: trip"+more+"}, "+rest+"}"), 0o600))
+		return file
+	}
+	r.stops("as_written", "--mapping", mapping(""))
+	r.readBy(1, r.source("--mapping", mapping(", as_written: true")))
 }

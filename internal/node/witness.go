@@ -84,6 +84,7 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
+	credentials.KeepAllNames()
 	w := &witnessServer{started: time.Now(), logger: logger, witness: witness.New(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))}
 	versions := protocol.NewGate("the witness", format.Base, logger)
 	peers := http.NewServeMux()

@@ -52,7 +52,7 @@ func (s *session) runsOf(ctx context.Context, records []*kgo.Record) (runs []run
 		return nil, nil, err
 	}
 	for i, err := range d.shapes[0].errs {
-		if errors.Is(err, serde.ErrUnsettled) {
+		if errors.Is(err, serde.ErrUnsettled) || errors.Is(err, mapping.ErrOtherSpelling) {
 			return nil, nil, fmt.Errorf("offset %d of partition %d: %w", records[i].Offset, records[i].Partition, err)
 		}
 	}

@@ -130,7 +130,7 @@ func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, strin
 			return source, 0, errors.New(err.Error()) // no Doubt: an earlier release had no such identities
 		}
 		if text = spell(value, text); !id.AsWritten && hasPlainerSpelling(text) {
-			return source, 0, blame(&parts[i], text, errOtherSpelling)
+			return source, 0, blame(&parts[i], text, ErrOtherSpelling)
 		}
 		source = append(append(source, '/'), url.PathEscape(text)...)
 	}
@@ -148,7 +148,8 @@ func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, strin
 	return source, seq, err
 }
 
-var errOtherSpelling = errors.New("is a number that a copy of the record could spell otherwise, and then count again: " +
+// ErrOtherSpelling marks a sound record whose identity needs the user's choice.
+var ErrOtherSpelling = errors.New("is a number that a copy of the record could spell otherwise, and then count again: " +
 	"write it with no exponent and no zeros at the end of its fraction, or if every copy spells it so, give the identity as_written: true")
 
 // hasPlainerSpelling reports whether text is a number such as 7.50, 7.000, .5 or 5e-01. To respell

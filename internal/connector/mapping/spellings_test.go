@@ -45,7 +45,7 @@ func TestNoStoredNumberIsRenamed(t *testing.T) {
 }
 
 func TestARoundedNumberIsNobodysID(t *testing.T) {
-	for _, id := range []Value{Float(1 << 60), Float32(1<<24 + 1), Text("1152921504606846976.00"), Text("1e+18"), Text("1.23457E+14")} {
+	for _, id := range []Value{Float(1 << 60), Float32(1<<24 + 1), Text("1152921504606846976.00"), Text("1e+18"), Text("1.23457E+14"), Text("1.234568e+14"), Text("1.23456789012E+14")} {
 		refused := func(as string, err error) {
 			if err == nil || !strings.Contains(err.Error(), "lost digits") {
 				t.Errorf("%s as %s: got %v", &id, as, err)

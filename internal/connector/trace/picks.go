@@ -10,7 +10,7 @@ import (
 
 // A file leaves claims on a few of its events, and asks about more. See journal/repeated-records.md.
 const (
-	claimedByHash = 32
+	claimedByHash = 128
 	askedByHash   = 128
 	askedAtEnds   = 16 // of each end
 	pickedMinutes = 64

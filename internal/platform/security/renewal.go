@@ -35,3 +35,16 @@ func (c *Credentials) checkUsable(cert *tls.Certificate) error {
 	}
 	return nil
 }
+
+// KeepAllNames has a renewal keep every name of the present certificate. It is for a witness,
+// which isn't told under which name it is reached. Call it before Refresh.
+func (c *Credentials) KeepAllNames() {
+	if c == nil {
+		return
+	}
+	leaf := c.cert.Load().Leaf
+	c.hosts = append(c.hosts, leaf.DNSNames...)
+	for _, ip := range leaf.IPAddresses {
+		c.hosts = append(c.hosts, ip.String())
+	}
+}

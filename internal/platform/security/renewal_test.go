@@ -38,3 +38,13 @@ func TestACertificateThatCannotWorkIsNotTakenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessKeepsTheNamesOfItsOldCertificate(t *testing.T) {
+	authority := must(EnsureAuthority(t.TempDir()))
+	witness := must(Load(must(authority.IssueNode("witness", []string{"witness.example"}, time.Hour))))
+	witness.KeepAllNames()
+	must(authority.IssueNode("witness", nil, time.Hour))
+	if witness.reload(); !strings.Contains(witness.Unread(), "lacks the name witness.example") {
+		t.Errorf("status would say %q", witness.Unread())
+	}
+}
