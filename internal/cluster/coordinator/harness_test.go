@@ -117,8 +117,9 @@ func (r *testRegion) prepare(join ...string) *testNode {
 }
 
 func (n *testNode) config() Config {
+	self := n.addr // a dial may outlive the node, and a test may then move the node
 	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		ours, _ := n.r.sides.Load(n.addr)
+		ours, _ := n.r.sides.Load(self)
 		if theirs, _ := n.r.sides.Load(addr); ours != theirs {
 			return nil, errors.New("partitioned")
 		}

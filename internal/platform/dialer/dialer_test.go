@@ -28,6 +28,7 @@ type network struct {
 	silent    bool
 	lookups   int
 	log       bytes.Buffer
+	logger    *slog.Logger // one for all its dialers, so that their writes to log take turns
 }
 
 const target = "peer.test:7601"
@@ -70,12 +71,13 @@ func (n *network) connect(ctx context.Context, _, addr string) (net.Conn, error)
 }
 
 func (n *network) dialer(saved map[string][]netip.Addr) *Dialer {
-	return New(Config{Lookup: n.lookup, Connect: n.connect, Saved: saved, Logger: slog.New(slog.NewTextHandler(&n.log, nil))})
+	return New(Config{Lookup: n.lookup, Connect: n.connect, Saved: saved, Logger: n.logger})
 }
 
 func simulate(t *testing.T, test func(*testing.T, *network, *Dialer)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{record: "192.0.2.1", listening: "192.0.2.1"}
+		n.logger = slog.New(slog.NewTextHandler(&n.log, nil))
 		test(t, n, n.dialer(nil))
 		time.Sleep(time.Minute) // for the lookups to end
 	})
