@@ -2,6 +2,7 @@ package test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -71,7 +72,7 @@ func (c *cluster) strand(l *ledger, onceAcknowledged func()) batch {
 	c.start(nodeB, nodeC)
 
 	c.waitForStatus(east, "it waits for A", func(s status) bool { return s.waitsFor(nodeA) && s.Verdict == "unavailable" })
-	contains(c.t, c.run("status", "--region", east), "waiting for "+nodeA, "abandon")
+	contains(c.t, c.run("status", "--region", east), "waiting for "+nodeA)
 	events, _ := l.byCell()
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
 		if got, err := postEvents(c.any(east), last); err == nil {
@@ -82,7 +83,18 @@ func (c *cluster) strand(l *ledger, onceAcknowledged func()) batch {
 			must(c.t, got.check(events[cells[0]]))
 		}
 	}
+	c.awaitDrasticAdvice("region abandon "+nodeA, "--region", east)
 	return last
+}
+
+// awaitDrasticAdvice waits until status names a step that may lose data. It holds such advice
+// back until 10 s after a node's start or stop, since the trouble may pass.
+func (c *cluster) awaitDrasticAdvice(words string, statusFlags ...string) {
+	c.t.Helper()
+	within(c.t, 20*time.Second, "status advises "+words, func() error {
+		text := c.run(append([]string{"status"}, statusFlags...)...)
+		return unless(strings.Contains(text, words), "it says:\n%s", text)
+	})
 }
 
 func TestLogWaitsForTheReplicaThatMayBeAhead(t *testing.T) {

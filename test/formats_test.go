@@ -183,7 +183,8 @@ func TestALogThatIsDamagedEverywhereWaitsAndSaysSo(t *testing.T) {
 				return s.Verdict == "unavailable" && len(s.Shards) > 0 && !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !s.LostEntries })
 			})
 		}
-		contains(t, c.run("status"), "the log is damaged on east-1, east-2, east-3", "--lost-entries")
+		contains(t, c.run("status"), "the log is damaged on east-1, east-2, east-3")
+		c.awaitDrasticAdvice("--lost-entries")
 		c.crashAll()
 	}
 
