@@ -12,8 +12,8 @@ PACKAGES = $$(go list ./... | grep -vE '/twinsurge/(test|internal/harness/sim|in
 
 # An end-to-end test is a whole cluster, which takes about half a core, and nearly two under the race detector.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-CLUSTERS = $(shell echo $$(($(CORES) < 16 ? $(CORES) * 5 / 4 : 20)))
-RACING_CLUSTERS = $(shell echo $$(($(CORES) < 5 ? 1 : $(CORES) * 2 / 5)))
+CLUSTERS = $(shell echo $$(($(CORES) < 15 ? $(CORES) * 5 / 4 : 18)))
+RACING_CLUSTERS = $(shell echo $$(($(CORES) < 5 ? 1 : $(CORES) * 3 / 7)))
 
 # More options for scripts/test-apart in the end-to-end tests, such as "-o FILE".
 APART =

@@ -30,7 +30,8 @@ clean_up() {
 step() {
 	local start=$SECONDS verdict=ok output TIMEFORMAT='%0U %0S' user system
 	output=$(mktemp -p "$results")
-	{ time "$@" >"$output" 2>&1 </dev/null; } 2>"$output.cpu" || verdict=FAIL
+	# In a subshell, or the time would include that of other steps which end meanwhile.
+	(time "$@" >"$output" 2>&1 </dev/null) 2>"$output.cpu" || verdict=FAIL
 	read -r user system < <(tail -n 1 "$output.cpu")
 	{
 		flock 9
