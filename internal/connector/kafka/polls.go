@@ -151,7 +151,7 @@ func (s *session) await(ctx context.Context, p *poll) error {
 }
 
 // reportWait has the metrics, and in time the log, show a wait until it ends.
-func (s *session) reportWait(since time.Time, records int) (end func()) {
+func (s *Source) reportWait(since time.Time, records int) (end func()) {
 	stalled := time.AfterFunc(stalledAfter, func() {
 		s.Logger.Warn("still waiting for acknowledgements, and retrying; see 'twinsurge status'", "records", records)
 	})

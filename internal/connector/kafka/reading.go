@@ -19,6 +19,7 @@ const mendedReading = 5
 
 // awaitUpgrade waits until neither region runs a version whose connectors name records differently.
 func (s *Source) awaitUpgrade(ctx context.Context) error {
+	defer s.reportWait(time.Now(), 0)()
 	for {
 		err := stored.CheckUpgraded(ctx, s.Cluster, registrySource, s.WithoutTwin)
 		if err != stored.ErrAwaitsUpgrade {
