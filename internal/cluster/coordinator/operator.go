@@ -41,6 +41,16 @@ func (c *Coordinator) shareStatus(askers []struct{}) ([]*apiv1.Status, error) {
 }
 
 func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
+	facts := c.gatherFacts(ctx)
+	if facts.JustStarted && facts.AwaitsTwin() {
+		if facts.TwinAnswers = c.twinAnswers(ctx); !facts.TwinAnswers {
+			facts = c.gatherFacts(ctx) // the wait has aged the reports, and an order's guard is dated by them
+		}
+	}
+	return health.Assess(facts)
+}
+
+func (c *Coordinator) gatherFacts(ctx context.Context) health.Facts {
 	local := c.local.latest()
 	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, URL: c.cfg.Self.URL, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
 		Settings: c.cfg.Cluster.Current().Values(), Disputes: map[string]string{}}
@@ -63,10 +73,9 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 	facts.NoPlannerBecause = c.waitingFor
 	c.mu.Unlock()
 	facts.JustStarted = time.Since(c.started) < timing.Gone
-	facts.TwinAnswers = facts.JustStarted && facts.AwaitsTwin() && c.twinAnswers(ctx)
 	facts.Calling = c.callersWithin(2 * planner.Interval(len(local.members())))
 	facts.Now, facts.Cluster = time.Now(), c.guard.Badge().Cluster.String()
-	return health.Assess(facts)
+	return facts
 }
 
 func (c *Coordinator) twinAnswers(ctx context.Context) bool {
