@@ -45,3 +45,5 @@ That cause was found by reading, and a unit test shows it. The leader now rememb
 263c8dce took 1,244 s, and its last lane ended 80 s after the rest. That lane's two steps now run together. Each fuzzed package is also built once, and not once for each of its targets.
 
 In a fresh clone on 8 CPUs of a busy machine, just before 629f62c3, `make test` passed in 8 min 48 s. That one run **missed** the target of 8 minutes.
+
+The lanes were later split into [a gate and a search](../gate-and-search.md).
