@@ -14,6 +14,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [tests-without-chance](tests-without-chance.md) | Deadlines, fixed seeds, and limits in place of marks that couldn't fail |
 | [topics-by-offset](topics-by-offset.md) | Why the Kafka source stops at a mirror, a second prefix, compaction and version 4's defaults |
 | [one-dialer](one-dialer.md) | Names, stale addresses, nodes that take no new connections, and when status advises a drastic step |
+| [gate-and-search](gate-and-search.md) | A gate with no fresh randomness, and a search for new bugs |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
