@@ -15,6 +15,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [topics-by-offset](topics-by-offset.md) | Why the Kafka source stops at a mirror, a second prefix, compaction and version 4's defaults |
 | [one-dialer](one-dialer.md) | Names, stale addresses, nodes that take no new connections, and when status advises a drastic step |
 | [gate-and-search](gate-and-search.md) | A gate with no fresh randomness, and a search for new bugs |
+| [first-checks-of-version-6](runs/first-checks-of-version-6.md) | What the outside check found in the first fixes |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
