@@ -2180,7 +2180,7 @@ components:
                     description: Logs that replicas have set aside, and that may have the only copy of some events.
                 scrub_age_ms:
                     type: string
-                    description: How long ago the replica began its last whole reading of its files.
+                    description: How long ago the replica began its last finished pass over its files.
                 lacking_digest_bytes:
                     type: string
                     description: Digests of events that the replica has yet to fetch from another. In a region's status, the most that any replica lacks.

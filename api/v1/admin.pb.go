@@ -979,7 +979,7 @@ type ShardStatus struct {
 	DamagedOn []string `protobuf:"bytes,40,rep,name=damaged_on,json=damagedOn,proto3" json:"damaged_on,omitempty"`
 	// Logs that replicas have set aside, and that may have the only copy of some events.
 	SetAside []*SetAsideLog `protobuf:"bytes,360,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	// How long ago the replica began its last whole reading of its files.
+	// How long ago the replica began its last finished pass over its files.
 	ScrubAgeMs int64 `protobuf:"varint,340,opt,name=scrub_age_ms,json=scrubAgeMs,proto3" json:"scrub_age_ms,omitempty"`
 	// Digests of events that the replica has yet to fetch from another. In a region's status, the most that any replica lacks.
 	LackingDigestBytes uint64 `protobuf:"varint,341,opt,name=lacking_digest_bytes,json=lackingDigestBytes,proto3" json:"lacking_digest_bytes,omitempty"`

@@ -221,7 +221,7 @@ var PackageBugs = []PackageBug{
 	{Bug{"a step that can't be read is passed over", "pricing/publisher/priced.go",
 		"cmp.Or(r.unreadableAt, event.Millis(step.CommitMs))", "cmp.Or(r.unreadableAt)", "was passed over"}, "pricing/publisher", "AStepThatCannotBeRead"},
 	{Bug{"a running log is never scrubbed", "log/quorum/scrub.go",
-		"s.checks, s.began = g.log.Checks(), now", "s.began = now", `a has .*, not \["first"`}, "log/quorum", "DamageIsMendedBeforeTheNextDiskIsLost"},
+		"s.checks, s.began = g.nextPass(now), now", "s.began = now", `a has .*, not \["first"`}, "log/quorum", "DamageIsMendedBeforeTheNextDiskIsLost"},
 	{Bug{"a listing has batches that aren't committed", "log/shard/listing.go",
 		"l.listings = append(l.listings, answer)", "q.Done(answer.Batches, nil)", "a leader with no followers lists"}, "log/shard", "AListingHasOnlyCommittedBatches"},
 	{Bug{"no event has a digest of its own", "log/dedupe/table.go",

@@ -12,13 +12,19 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-// A replica reads all its files again, in passes. It mends a damaged segment with the others' entries, and goes on
+// A replica reads its files again, in passes. It mends a damaged segment with the others' entries, and goes on
 // voting meanwhile. What it can't mend so, it has refilled by stopping, once the log can do without it and the others
 // have just found their own snapshots sound. A damaged snapshot is first left to the owner, who may Trim to write another.
 
 const (
 	scrubEvery          = 10 * time.Second // at most, a pass begins
 	scrubBytesPerSecond = 4 << 20
+
+	// A busy log trims its entries within a minute, so reading them again would protect nothing. A pass
+	// leaves out the segments that are newer than scrubAfter, if they hold more than scrubNewBytes.
+	// See journal/scrubbing.md.
+	scrubAfter    = 2 * time.Minute
+	scrubNewBytes = 16 << 20
 )
 
 // scrubber is the part of a Group that does that.
@@ -28,7 +34,7 @@ type scrubber struct {
 	busy      bool
 	restUntil time.Duration
 	began     time.Duration // this pass
-	verified  time.Duration // when the last whole one began; opening the log is the first
+	verified  time.Duration // when the last finished one began; opening the log is the first
 
 	// While the first of the checks waits to be mended:
 	askUntil time.Duration
@@ -47,7 +53,7 @@ func (g *Group) scrub() {
 		s.verified = s.began
 		if s.passing = now-s.began >= scrubEvery || g.host.Passes.Suspects(); s.passing {
 			g.host.Passes.Begin()
-			s.checks, s.began = g.log.Checks(), now
+			s.checks, s.began = g.nextPass(now), now
 		}
 		return
 	}
@@ -57,6 +63,15 @@ func (g *Group) scrub() {
 	case c.Ready() && (now >= s.askUntil || len(s.spent) > g.size()/2):
 		g.mend(c)
 	}
+}
+
+// nextPass lists the files to read. It must follow Passes.Begin, so that a pass that leaves files out
+// can't end a suspicion of the disk.
+func (g *Group) nextPass(now time.Duration) []*wal.Check {
+	if g.host.Passes.Suspects() {
+		return g.log.Checks()
+	}
+	return g.log.ChecksExceptNew(now-scrubAfter, scrubNewBytes)
 }
 
 func (g *Group) check(c *wal.Check) {

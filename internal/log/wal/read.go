@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +15,10 @@ import (
 var lostPage = bytes.Repeat([]byte{0xa5}, pageBytes)
 
 // readFile returns a whole file, with a lostPage for each page that is unreadable.
-func (l *Log) readFile(path string, options ...vfs.OpenOption) ([]byte, error) {
+func (l *Log) readFile(path string) ([]byte, error) { return l.readFileInto(nil, path) }
+
+// readFileInto is readFile, using buf's memory if that is long enough.
+func (l *Log) readFileInto(buf []byte, path string, options ...vfs.OpenOption) ([]byte, error) {
 	file, err := l.fs.Open(path, options...)
 	var info vfs.FileInfo
 	if err == nil {
@@ -26,7 +30,7 @@ func (l *Log) readFile(path string, options ...vfs.OpenOption) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	buf := make([]byte, info.Size())
+	buf = slices.Grow(buf[:0], int(info.Size()))[:info.Size()]
 	if n, err := file.ReadAt(buf, 0); err == nil || errors.Is(err, io.EOF) {
 		return buf[:n], nil
 	}

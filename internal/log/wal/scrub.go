@@ -10,7 +10,10 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/durable"
 )
@@ -29,14 +32,27 @@ type Check struct {
 }
 
 // Checks returns one for each file that the log now has.
-func (l *Log) Checks() (checks []*Check) {
+func (l *Log) Checks() []*Check { return l.ChecksExceptNew(0, math.MaxInt64) }
+
+// ChecksExceptNew is Checks without the new segments, if together they hold more than mostBytes.
+// A segment is new if its first entry was appended after since, and no damage is known in it.
+func (l *Log) ChecksExceptNew(since time.Duration, mostBytes int64) (checks []*Check) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	isNew := func(seg *segment) bool { return seg.begun > max(since, 0) && !seg.flawed }
+	var newBytes int64
+	for _, seg := range l.segments {
+		if isNew(seg) {
+			newBytes += seg.durable
+		}
+	}
 	if l.snapshot.size > 0 {
 		checks = append(checks, &Check{log: l, Name: snapshotName})
 	}
 	for _, seg := range l.segments {
-		checks = append(checks, &Check{log: l, segment: seg, Name: segmentName(seg.number)})
+		if newBytes <= mostBytes || !isNew(seg) {
+			checks = append(checks, &Check{log: l, segment: seg, Name: segmentName(seg.number)})
+		}
 	}
 	return checks
 }
@@ -51,15 +67,22 @@ func (l *Log) Flawed() bool {
 // OfSnapshot reports whether the file is the snapshot.
 func (c *Check) OfSnapshot() bool { return c.segment == nil }
 
+// readBuffers lets all logs read their segments into the same memory. Fresh memory for each segment
+// would be most of a node's garbage while it holds a backlog.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Read blocks on the disk. An error says nothing about the file.
 func (c *Check) Read() error {
 	if c.segment == nil {
 		return c.readSnapshot()
 	}
-	im, err := c.log.readImage(c.segment)
+	buf := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buf)
+	im, err := c.log.readImage(*buf, c.segment)
 	if im == nil {
 		return err
 	}
+	*buf = im.file
 	c.Bytes, c.copies = int64(len(im.file)), map[ID]*Entry{}
 	c.Damaged = !im.framed()
 	for hole := range im.holes {
@@ -142,7 +165,7 @@ func (c *Check) Mend() error {
 	}
 	l.files.Lock()
 	defer l.files.Unlock()
-	im, err := l.readImage(seg)
+	im, err := l.readImage(nil, seg)
 	if im == nil {
 		return err
 	}
@@ -174,8 +197,8 @@ type image struct {
 	entries  []slot // in order
 }
 
-// readImage returns nil for a segment that the log no longer uses.
-func (l *Log) readImage(seg *segment) (*image, error) {
+// readImage returns nil for a segment that the log no longer uses. The image may use buf's memory.
+func (l *Log) readImage(buf []byte, seg *segment) (*image, error) {
 	l.mu.Lock()
 	im := &image{segment: seg, from: seg.start, to: seg.durable, ended: seg.ended}
 	if seg.number == l.snapshot.Segment {
@@ -191,7 +214,7 @@ func (l *Log) readImage(seg *segment) (*image, error) {
 		im.entries = append(im.entries, *l.slots[first])
 	}
 	l.mu.Unlock()
-	file, err := l.readFile(l.segmentPath(seg.number), durable.PastCache{})
+	file, err := l.readFileInto(buf, l.segmentPath(seg.number), durable.PastCache{})
 	if seg.closed() || im.to == 0 {
 		return nil, nil
 	}

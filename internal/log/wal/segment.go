@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -48,6 +49,8 @@ type segment struct {
 	durable int64 // where its synced records end, but for the end mark
 	ended   bool  // that mark follows
 	flawed  bool  // see Check
+	// begun is the time that Append was given for its first entry, or 0 if Open found that entry.
+	begun time.Duration
 
 	mu   sync.RWMutex
 	file vfs.File // for reading; nil once closed

@@ -322,6 +322,7 @@ func (l *Log) written(in *segment, entries []placed, size int64, ended bool) {
 	in.durable, in.ended = size, ended
 	for _, p := range entries {
 		p.slot.in, p.slot.at = in, p.at
+		in.begun = cmp.Or(in.begun, p.slot.seen)
 		l.cached = append(l.cached, p.slot)
 		l.cacheBytes += p.slot.size + recordOverhead
 	}

@@ -144,7 +144,7 @@ func (s scrape) shard(r *apiv1.ShardStatus) {
 	s.age("shard_compared_age_seconds", "Age of the commit time up to which those ranges have been compared.", r.ComparedMs)
 	s.flag("shard_lost_events", "1 if the log or its twin has lost events or prices that only a rebuild brings back.", r.Pairing == "stranded" || len(r.Forgetful)+len(r.LackingPrices) > 0)
 	s.flag("shard_damaged", "1 if this replica has found damage on its disk, and has yet to mend it.", len(r.DamagedOn) > 0)
-	s.gauge("shard_scrub_age_seconds", "How long ago this replica began its last whole reading of its files.", uint64(r.ScrubAgeMs/1000))
+	s.gauge("shard_scrub_age_seconds", "How long ago this replica began its last finished pass over its files.", uint64(r.ScrubAgeMs/1000))
 	s.gauge("shard_log_bytes", "Size of the log.", r.LogBytes)
 	s.gauge("shard_backlog_bytes", "What the other region has yet to take from the log.", r.BacklogBytes)
 	s.gauge("shard_dedupe_bytes", "Size of the table of identities.", r.DedupeBytes)
