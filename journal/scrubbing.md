@@ -5,6 +5,7 @@
 ## Finding it
 
 Each replica reads one file at a time and then rests, for 4 MiB a second. A log at the full load grows faster than that, but is trimmed within a minute; what stays for long, a quiet log or a cut's backlog, is what gets read.
+A pass now [leaves out a busy log's new segments](wasted-work.md#the-scrub).
 The kernel is first told to drop the file's pages. Otherwise a quiet log, which is always cached, would pass until the reboot that needs it. The file is opened by name, so one that was deleted or replaced is found too.
 
 ## Mending it

@@ -20,3 +20,5 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [prefetch-and-fixed-headers](prefetch-and-fixed-headers.patch) | 263c8dce | Prefetches the look-up of known cells and a read's sheets, and formats fixed headers once. No gain showed at the full load | [cell-sets-prefetch](../cell-sets-prefetch.md), [remaining-misses](../remaining-misses.md), [plain-clients-threads](../plain-clients-threads.md) |
 | [REC-51-ask-another-clock](REC-51-ask-another-clock.patch) | d7c1b16d | Reads of windows ask another node's clock. It fails one of the gateway's tests, and costs a small cluster 20 to 47% more CPU | [REC-51](../bugs/REC-51-a-paused-node-calls-old-windows-whole.md) |
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |
+| [twin-survey-sample](twin-survey-sample.patch) | cdbf3203 | The budgets survey an eighth of a busy twin's events while room is ample. It saves 1% of all CPU, and overstates what a client holds by a third | [wasted-work](../wasted-work.md#sampling-the-twins-events) |
+| [frames-in-own-memory](frames-in-own-memory.patch) | cdbf3203 | A long message points into its frame, and is not copied out of it. No gain showed in a cluster | [wasted-work](../wasted-work.md#copies-of-entries) |
