@@ -33,6 +33,7 @@ The gain was 10% in events per CPU-second, and 5% in the worst pair. The stage t
 | `--shape harsh` | 213 → 4 | 302 → 338 | 96 → 76 |
 | `--reads 1` | 180 → 0 | 327 → 380 | 80 → 68 |
 
+Those runs end before any segment is two minutes old. In one with `--settle 130s`, which had no run of the base beside it, the scrub took 3 ns of 1,675.
 A load so light that a log holds under 16 MiB gains only the buffers.
 
 ## Sampling the twin's events
