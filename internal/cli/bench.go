@@ -67,6 +67,8 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.StringVar(&f.Scenario, "scenario", bench.Steady, strings.Join(bench.Scenarios, ", "))
 	flags.StringVar(&f.Shape, "shape", "standard", strings.Join(traffic.Shapes(), ", "))
 	flags.StringVar(&f.Via, "via", bench.ViaGo, "the way in for the load: "+strings.Join(bench.Ways, ", "))
+	flags.StringVar(&f.ReadVia, "read-via", "", "the way in for the load's reads (default: that of --via)")
+	flags.BoolVar(&f.SendersPort, "senders-port", false, "send plain readers to the senders' port, even if the nodes have a read port")
 	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells")
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long to measure; a scenario that needs longer takes it")
 	flags.Uint64Var(&f.Seed, "seed", 0, "decides every event (default: a fresh one)")
@@ -84,12 +86,12 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.StringVar(&f.policy, "policy", "", "a file with a policy to put first, in place of the cluster's")
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
-	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node or domain stays dead or frozen, or the overload lasts")
+	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node or domain stays dead or frozen, or an overload or a flood lasts")
 	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
 	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
 	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 8 times the rate of the fill, to be 3 times the capacity)")
 	flags.StringSliceVar(&f.Excess.Of, "excess-of", []string{bench.OfReads, bench.OfEvents}, "overload: what there is too much of, in turn")
-	flags.Float64SliceVar(&f.Excess.Factors, "excess", []float64{3}, "overload: the multiples of the capacity to offer, each for --fault-for")
+	flags.Float64SliceVar(&f.Excess.Factors, "excess", []float64{3}, "overload: the multiples of the capacity to offer, each for --fault-for; flood: those of the run's own reads, by default 3,10")
 	flags.Float64Var(&f.Excess.Reads, "read-capacity", 0, "overload: the reads a second that the cluster can serve (default: found by a ramp)")
 	flags.Float64Var(&f.Excess.Events, "event-capacity", 0, "overload: the same for events")
 }
@@ -103,6 +105,8 @@ func (f *benchFlags) declarePlace(cmd *cobra.Command) {
 	flags.StringVar(&f.NodeCores, "node-cores", "", "own cluster: the cores that all nodes share, such as 0-3, or in slow-hosts divide; needs Linux's taskset")
 	flags.StringSliceVar(&f.URLs[0], "east", nil, "URLs of a few nodes in the east")
 	flags.StringSliceVar(&f.URLs[1], "west", nil, "URLs of a few nodes in the west")
+	flags.StringSliceVar(&f.ReadURLs[0], "east-reads", nil, "URLs of read ports in the east, for readers that don't use the Go client")
+	flags.StringSliceVar(&f.ReadURLs[1], "west-reads", nil, "the same in the west")
 	flags.StringVar(&f.caFile, "ca", "", "the certificate that signed the nodes' own (a token comes from $TWINSURGE_TOKEN)")
 	flags.StringVar(&f.part, "part", "0/1", "this machine's number, from 0, and how many there are; even ones send to the east")
 	flags.Int64Var(&f.startAt, "start-at", 0, "the Unix second at which to start measuring (default: once settled)")
@@ -136,7 +140,12 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 			f.FaultFor = 10 * time.Minute
 		}
 	}
-	if f.Scenario != bench.Overload {
+	switch {
+	case f.Scenario == bench.Flood && flags.Changed("excess"):
+		f.Excess = bench.Excess{Factors: f.Excess.Factors}
+	case f.Scenario == bench.Flood:
+		f.Excess = bench.Excess{Factors: []float64{3, 10}}
+	case f.Scenario != bench.Overload:
 		f.Excess = bench.Excess{}
 	}
 	if f.policy != "" {
@@ -242,6 +251,14 @@ func printBench(out io.Writer, r *bench.Report) {
 			trials.row(t.Of, t.Factor, int(t.Capacity), int(t.Offered), int(t.Served), t.GoodputShare, t.AckP99, t.MaxWatermark, t.SenderLagP99)
 		}
 		trials.flush()
+	}
+	if len(r.Floods) > 0 {
+		fmt.Fprintln(out)
+		floods := newTable(out, "TIMES THE READS", "BUSY BEFORE", "OFFERED/S", "ANSWERED/S", "EVENTS ACKED IN 1 S", "WATERMARK MS", "SENDERS LATE MS")
+		for _, f := range r.Floods {
+			floods.row(f.Factor, f.BusyBefore, int(f.Offered), int(f.Answered), f.AckedShare, f.MaxWatermark, f.SenderLagP99)
+		}
+		floods.flush()
 	}
 	if len(r.ByStep) == 0 {
 		return

@@ -62,7 +62,11 @@ func (a *analysis) report() *Report {
 		r.RecoveryS, r.OverloadFactor = a.recovery(), ratio(overload.OfferedPerS, capacity)
 	}
 	a.reportSteps(r)
-	a.reportTrials(r)
+	if a.Load.Scenario == Flood {
+		a.reportFloods(r)
+	} else {
+		a.reportTrials(r)
+	}
 	return r
 }
 

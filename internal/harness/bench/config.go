@@ -34,11 +34,12 @@ const (
 	FreezeNode  = "freeze-node"
 	KillRegion  = "kill-region"
 	Overload    = "overload"
+	Flood       = "flood"
 	SlowHosts   = "slow-hosts"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, SlowHosts}
+var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, Flood, SlowHosts}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -55,7 +56,9 @@ var Ways = []string{ViaGo, ViaGRPC, ViaUnary, ViaHTTP}
 type Load struct {
 	Scenario string        `json:"scenario"`
 	Shape    string        `json:"shape"`
-	Via      string        `json:"via"` // ViaGo if empty
+	Via      string        `json:"via"`                // ViaGo if empty
+	ReadVia  string        `json:"read_via,omitempty"` // the readers' way in, if it isn't Via
+	ReadPort bool          `json:"read_port"`          // whether the readers used the read port; Run sets it in the record
 	Seed     uint64        `json:"seed,string"`
 	Scale    float64       `json:"scale"`
 	Reads    float64       `json:"reads"`   // as a share of what the scale calls for
@@ -102,6 +105,11 @@ type Config struct {
 	NodeCores string
 	Keep      bool // leave the cluster's directory
 
+	// ReadURLs are the read ports of each region, which plain readers use unless SendersPort is set.
+	// Run finds those of a cluster of its own.
+	ReadURLs    [2][]string
+	SendersPort bool
+
 	Token    string
 	TLS      *tls.Config
 	HTTP     *http.Client // carries the same credentials
@@ -116,6 +124,10 @@ func (c *Config) check() error {
 		return fmt.Errorf("unknown scenario %q: use one of %v", c.Scenario, Scenarios)
 	case c.Via != "" && !slices.Contains(Ways, c.Via):
 		return fmt.Errorf("unknown way in %q: use one of %v", c.Via, Ways)
+	case c.ReadVia != "" && !slices.Contains(Ways, c.ReadVia):
+		return fmt.Errorf("unknown way in %q: use one of %v", c.ReadVia, Ways)
+	case len(c.ReadURLs[0])+len(c.ReadURLs[1]) > 0 && (!c.remote() || len(c.ReadURLs[0]) == 0 || len(c.ReadURLs[1]) == 0):
+		return errors.New("--east-reads and --west-reads go together, and with --east and --west")
 	case c.Duration < time.Second || c.Fill < 0 || c.Fill > 30*time.Minute:
 		return errors.New("the duration must be at least 1s, and the fill at most 30m")
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):

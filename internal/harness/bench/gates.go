@@ -65,6 +65,8 @@ func gatesOf(r *Report) []Gate {
 		return append(gates, happened("never_partial", r.MaxWatermark >= partialAfterMs), under("restart_s", r.RestartS, 15))
 	case Overload:
 		return append(gates, trialGates(r)...)
+	case Flood:
+		return append(gates, floodGates(r)...)
 	case SlowHosts:
 		return append(gates, slowHostGates(r)...)
 	case PausedOwner:

@@ -51,21 +51,27 @@ func (a *analysis) trialFigures(trial Trial) TrialFigures {
 		return least
 	}
 	share := func(of func(Tally) float64) float64 { return ratio(worst(of), rate(of, trial.Before)) }
-	within := func(slot int) int { return min(max(slot, 0), len(a.Slots)) }
-	during := a.figures(within(trial.During.From), within(trial.During.To))
+	during := a.figuresIn(trial.During)
 	return TrialFigures{Of: trial.Of, Factor: trial.Factor, Capacity: rate(served, trial.Before), HeldShare: ratio(rate(served, trial.Before), rate(offered, trial.Before)),
 		Offered: rate(offered, trial.During), Served: worst(served),
 		GoodputShare: min(share(func(t Tally) float64 { return float64(t.Acked[0]) }), share(func(t Tally) float64 { return float64(t.Acked[1]) })),
 		CellsShare:   share(func(t Tally) float64 { return float64(t.Cells) }),
 		SenderLagP99: during.SenderLagP99, AckP99: during.AckP99, MaxWatermark: max(during.MaxWatermark, during.MaxPriceAge),
-		Afterwards: steadyGates(a.figures(within(trial.During.To+1), within(trial.During.To+recoverySlots)))}
+		Afterwards: steadyGates(a.figuresIn(trial.afterwards()))}
 }
 
-// trialGates states each share as what is lost, since a Gate's value must stay under its limit.
+// figuresIn is figures for slots that may reach beyond the run.
+func (a *analysis) figuresIn(s Slots) Figures {
+	within := func(slot int) int { return min(max(slot, 0), len(a.Slots)) }
+	return a.figures(within(s.From), within(s.To))
+}
+
+// lost states a share as what is lost, since a Gate's value must stay under its limit.
+func lost(name string, kept, least float64) Gate {
+	return Gate{name, ratio(max(1-kept, 0), 1), ratio(1-least, 1), kept >= least}
+}
+
 func trialGates(r *Report) (gates []Gate) {
-	lost := func(name string, kept, least float64) Gate {
-		return Gate{name, ratio(max(1-kept, 0), 1), ratio(1-least, 1), kept >= least}
-	}
 	for _, t := range r.Trials {
 		if t.Factor != gatedFactor {
 			continue

@@ -15,7 +15,9 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
-// The overload scenario's clients give up on an attempt after giveUpAfter, and heed no Retry-After.
+// impatient reports whether the scenario's clients give up on an attempt after giveUpAfter, and heed no Retry-After.
+func (l *Load) impatient() bool { return l.Scenario == Overload || l.Scenario == Flood }
+
 const (
 	giveUpAfter = time.Second
 	// readingClients is how many Go clients share a region's reads. One would gather them into so few calls that only it would be overloaded.
@@ -54,7 +56,7 @@ func (r *run) startImpatientReaders(ctx context.Context) {
 	for _, region := range []event.Region{event.East, event.West} {
 		readers := make([]way, standardReaders/2)
 		for i := range readers {
-			readers[i] = r.hastyWayIn(ctx, region, r.reading[region][i%readingClients])
+			readers[i] = r.readerWayIn(ctx, region, r.reading[region][i%len(r.reading[region])])
 		}
 		gap := func(from time.Time) time.Duration {
 			return time.Duration(min(rand.ExpFloat64()*2/r.readRate()/r.paceAt(from).reads, 1) * float64(time.Second))

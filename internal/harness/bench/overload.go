@@ -3,8 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -26,7 +26,7 @@ const (
 	recoverySlots = 3
 )
 
-// Excess configures the overload scenario.
+// Excess configures the overload scenario. A flood uses only Factors, which multiply the run's own reads.
 type Excess struct {
 	Of      []string  `json:"of,omitempty"`      // OfReads, OfEvents or both
 	Factors []float64 `json:"factors,omitempty"` // multiples of the capacity, each offered for Load.FaultFor
@@ -37,13 +37,13 @@ type Excess struct {
 
 func (c *Config) checkExcess() error {
 	switch e := c.Excess; {
-	case c.Scenario != Overload:
+	case !c.impatient():
 		return nil
 	case c.Parts > 1 || c.Reads == 0:
-		return errors.New("overload runs on one machine, and needs reads")
+		return fmt.Errorf("%s runs on one machine, and needs reads", c.Scenario)
 	case c.FaultFor < worstOf:
-		return errors.New("an overload must last 10s or more")
-	case len(e.Of) == 0 || slices.ContainsFunc(e.Of, func(of string) bool { return of != OfReads && of != OfEvents }):
+		return errors.New("an overload or a flood must last 10s or more")
+	case c.Scenario == Overload && len(e.Of) == 0 || slices.ContainsFunc(e.Of, func(of string) bool { return of != OfReads && of != OfEvents }):
 		return errors.New("--excess-of takes reads, events or both")
 	case len(e.Factors) == 0 || slices.ContainsFunc(e.Factors, func(f float64) bool { return !(f > 0) }) || e.Reads < 0 || e.Events < 0:
 		return errors.New("--excess and the capacities must be positive")
@@ -93,7 +93,10 @@ type Trial struct {
 	Before, During Slots
 }
 
-// Trials is the overload scenario's part of a Record.
+// afterwards returns the slots in which the cluster must have recovered.
+func (t Trial) afterwards() Slots { return Slots{t.During.To + 1, t.During.To + recoverySlots} }
+
+// Trials is the part of a Record that the overload and flood scenarios add.
 type Trials struct {
 	List    []Trial
 	Tallies []Tally // by slot
@@ -113,7 +116,7 @@ var ownPace = pace{1, 1}
 
 // playOverload offers too many reads, and then too many events.
 func (r *run) playOverload(ctx context.Context) error {
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // each collection scans the stacks of all open reads
+	defer collectLessOften()()
 	for _, of := range r.Excess.Of {
 		times := func(factor float64) pace { return pace{factor, 1} }
 		capacity := r.Excess.Events / r.rate()

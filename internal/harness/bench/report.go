@@ -70,6 +70,7 @@ type Report struct {
 
 	GoodputShare float64        `json:"goodput_share"`
 	Trials       []TrialFigures `json:"trials,omitempty"`
+	Floods       []FloodFigures `json:"floods,omitempty"`
 
 	SenderCores        float64 `json:"sender_cores"`
 	FillPerS           float64 `json:"fill_events_per_s"`

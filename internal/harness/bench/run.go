@@ -40,7 +40,7 @@ type run struct {
 
 	senders [2][]*client.Client // as an application would have them: they fail over
 	pinned  [2]*client.Client   // for reads, and for resends that must reach that region
-	reading [2][]*client.Client // the overload scenario's readers
+	reading [2][]*client.Client // the impatient readers
 	probing [2][]way            // what the probes are sent by
 	away    [2]way              // what resends are sent by that must reach that region
 	dialled [2]atomic.Int64     // plain clients, which take the nodes in turn
@@ -85,6 +85,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 		}
 		defer remove()
 	}
+	r.record.Load.ReadPort = r.usesReadPort()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := r.connect(ctx); err != nil {
@@ -119,6 +120,13 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 			return nil, err
 		}
 	}
+	if r.Scenario == Flood && r.NodeCores != "" {
+		cores, err := parseCores(r.NodeCores)
+		if err != nil {
+			return nil, err
+		}
+		r.record.NodeCores = len(cores)
+	}
 	dir, err := os.MkdirTemp(r.Dir, "twinsurge-bench-")
 	if err != nil {
 		return nil, err
@@ -130,6 +138,7 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 		return nil, err
 	}
 	r.URLs = [2][]string{r.cluster.URLs("east"), r.cluster.URLs("west")}
+	r.ReadURLs = readURLs(r.cluster.Nodes())
 	return func() {
 		if r.cluster.Down(); !r.Keep {
 			os.RemoveAll(dir)
@@ -142,7 +151,7 @@ func (r *run) products() event.Products { return r.pinned[event.East].Grid().Pro
 // connect makes the clients, which last until ctx ends.
 func (r *run) connect(ctx context.Context) (err error) {
 	buffered := 1 << 21
-	if r.Scenario == Overload { // room for all that is due in giveUpAfter
+	if r.impatient() { // room for all that is due in giveUpAfter
 		buffered <<= 4
 	}
 	dial := func(region event.Region, pinned bool) (c *client.Client) {
@@ -171,7 +180,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 		for range r.Clients {
 			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))
 		}
-		for r.Scenario == Overload && len(r.reading[p.Region]) < readingClients {
+		for len(r.reading[p.Region]) < map[string]int{Overload: readingClients, Flood: floodingClients}[r.Scenario] {
 			r.reading[p.Region] = append(r.reading[p.Region], dial(p.Region, true))
 		}
 		for _, c := range r.senders[p.Region] {

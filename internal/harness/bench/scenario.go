@@ -42,7 +42,7 @@ func (l *Load) calm() bool {
 
 // scripted reports whether the run causes faults itself, and so ends when they are over.
 func (r *run) scripted() bool {
-	return r.cluster != nil && !r.calm() || r.Scenario == Overload
+	return r.cluster != nil && !r.calm() || r.impatient()
 }
 
 func (r *run) scheduleFrom(start time.Time) {
@@ -79,7 +79,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, Stadium: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, Stadium: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload, Flood: r.playFlood,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

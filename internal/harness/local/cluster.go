@@ -58,7 +58,8 @@ type Node struct {
 	Region     string `json:"region"`
 	Domain     string `json:"domain,omitempty"`
 	URL        string `json:"url"`
-	PID        int    `json:"pid"` // of its last process, if it isn't running
+	ReadURL    string `json:"read_url,omitempty"` // of its read port, if it has one
+	PID        int    `json:"pid"`                // of its last process, if it isn't running
 	DataDir    string `json:"data_dir"`
 	Running    bool   `json:"running"` // also while it is frozen
 	Retired    bool   `json:"-"`       // it exited without an error, as one that has been drained does
