@@ -69,7 +69,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.StringVar(&f.Via, "via", bench.ViaGo, "the way in for the load: "+strings.Join(bench.Ways, ", "))
 	flags.StringVar(&f.ReadVia, "read-via", "", "the way in for the load's reads (default: that of --via)")
 	flags.BoolVar(&f.SendersPort, "senders-port", false, "send plain readers to the senders' port, even if the nodes have a read port")
-	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells")
+	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells; above 1 it adds cities")
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long to measure; a scenario that needs longer takes it")
 	flags.Uint64Var(&f.Seed, "seed", 0, "decides every event (default: a fresh one)")
 	flags.Float64Var(&f.Reads, "reads", 1, "a share of the scale's reads; 0 leaves only the probes")
@@ -77,6 +77,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.IntVar(&f.Sources, "sources", traffic.StandardSources, "the number of sources, over all machines")
 	flags.IntVar(&f.Clients, "clients", 1, "the client instances that this machine's sources share, in each region")
 	flags.DurationVar(&f.Fill, "fill", 15*time.Minute, "how far back to fill the windows first")
+	flags.DurationVar(&f.Ramp, "ramp", 0, "after the fill, step the events and reads up from a tenth to the full load over this long")
 	flags.DurationVar(&f.Settle, "settle", 15*time.Second, "how long the cluster must be level after the fill")
 	flags.Float64SliceVar(&f.Steps, "steps", nil, "multiples of the rate to go through, such as 1,2,4, each for an equal share of the duration")
 	flags.IntVar(&f.Streams, "streams", 0, "streams of one zone's multipliers to keep open, each for up to a minute at any node")
@@ -264,9 +265,9 @@ func printBench(out io.Writer, r *bench.Report) {
 		return
 	}
 	fmt.Fprintln(out)
-	steps := newTable(out, "OFFERED/S", "ACKED/S", "WATERMARK MS", "FRESH P99 MS", "ACK P99 MS", "BUSIEST CORES")
+	steps := newTable(out, "OFFERED/S", "ACKED/S", "WATERMARK MS", "FRESH P99 MS", "ACK P99 MS", "READS PARTIAL OR FAILED", "BUSIEST CORES")
 	for _, s := range r.ByStep {
-		steps.row(int(s.OfferedPerS), int(s.EventsPerS), s.MaxWatermark, s.FreshP99, s.AckP99, s.BusiestCores)
+		steps.row(int(s.OfferedPerS), int(s.EventsPerS), s.MaxWatermark, s.FreshP99, s.AckP99, fmt.Sprintf("%.3f%%", 100*s.BadReadShare), s.BusiestCores)
 	}
 	steps.flush()
 	fmt.Fprintf(out, "\nThe highest load held was %.0f events/s.\n", r.HighestHeld)

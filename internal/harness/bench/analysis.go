@@ -95,7 +95,9 @@ func (a *analysis) recovery() float64 {
 
 func (a *analysis) eventsInWindow() (events float64) {
 	from := max(a.From, a.Schedule.End-event.Millis(longestWindow.Milliseconds()))
-	events = a.Load.rate() * max(0, Span{from, a.Schedule.Start}.length().Seconds())
+	for at := from; at < a.Schedule.Start; at += 1000 {
+		events += a.Load.rate() * a.Schedule.Factor(at) * Span{at, min(at+1000, a.Schedule.Start)}.length().Seconds()
+	}
 	for i, slot := range a.Slots {
 		if a.span(i, i+1).From >= from {
 			events += float64(slot.Acked)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -32,9 +33,12 @@ const (
 // The parts of a run share no files, so they leave word in a cell of the
 // cluster: a request when they begin, and a trip when all their events are in.
 func (r *run) leaveWord(ctx context.Context, kind event.Kind) error {
-	word := event.Event{Time: traffic.Millis(time.Now()), Cell: r.traffic.MeetingCell(), Kind: kind, FareCents: r.password()}
+	var words []event.Event
+	for _, cell := range r.traffic.MeetingCells() {
+		words = append(words, event.Event{Time: traffic.Millis(time.Now()), Cell: cell, Kind: kind, FareCents: r.password()})
+	}
 	source, region := fmt.Sprintf("%s-m%d", r.traffic.Name(), r.Part), r.traffic.ProbersOf(r.Part)[0].Region
-	_, err := r.senders[region][0].Send(ctx, client.Batch{Source: source, FirstSeq: uint64(kind), Events: []event.Event{word}})
+	_, err := r.senders[region][0].Send(ctx, client.Batch{Source: source, FirstSeq: uint64(kind) * traffic.Areas, Events: words})
 	return err
 }
 
@@ -44,12 +48,14 @@ func (r *run) password() uint32 { return crc32.ChecksumIEEE([]byte(r.traffic.Nam
 func (r *run) announce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	answer, err := r.pinned[r.Part%2].Cell(ctx, r.traffic.MeetingCell(), client.ReadOptions{})
+	answers, err := r.pinned[r.Part%2].Cells(ctx, r.traffic.MeetingCells(), client.ReadOptions{})
 	if err != nil {
 		return err
 	}
-	if words := answer.GetTotals(); words.GetFareCents() != words.GetRideRequest()*uint64(r.password()) {
-		return fmt.Errorf("an earlier run used this seed's cells: use a seed that differs modulo %d", traffic.Areas)
+	for _, answer := range answers {
+		if words := answer.GetTotals(); words.GetFareCents() != words.GetRideRequest()*uint64(r.password()) {
+			return fmt.Errorf("an earlier run used this seed's cells: use a seed that differs modulo %d", traffic.Areas)
+		}
 	}
 	return r.leaveWord(ctx, event.RideRequest)
 }
@@ -174,7 +180,7 @@ func (r *run) sumAll(ctx context.Context, region event.Region, level event.Milli
 	var mu sync.Mutex
 	add := func(row *apiv1.ScanRangeResponse_Row) {
 		key, shards := event.Cell(row.Cell), shardsFrom(row.Shards)
-		if cell, _ := event.SplitKey(key); cell != r.traffic.MeetingCell() && (r.cluster != nil || r.traffic.Contains(cell)) {
+		if cell, _ := event.SplitKey(key); !slices.Contains(r.traffic.MeetingCells(), cell) && (r.cluster != nil || r.traffic.Contains(cell)) {
 			mu.Lock()
 			defer mu.Unlock()
 			into.All.Add(cell, shards.Totals())

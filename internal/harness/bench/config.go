@@ -67,6 +67,7 @@ type Load struct {
 	Clients  int           `json:"clients"` // that one machine's sources share, in each region that it sends to
 	Parts    int           `json:"parts"`
 	Fill     time.Duration `json:"fill_ns"`
+	Ramp     time.Duration `json:"ramp_ns,omitempty"` // for how long the load steps up, between the fill and the settling
 	Duration time.Duration `json:"duration_ns"`       // a scenario that needs longer takes it
 	Steps    []float64     `json:"steps,omitempty"`   // multiples of the rate, each for an equal share of Duration
 	Streams  int           `json:"streams,omitempty"` // of multipliers, over all parts
@@ -130,6 +131,8 @@ func (c *Config) check() error {
 		return errors.New("--east-reads and --west-reads go together, and with --east and --west")
 	case c.Duration < time.Second || c.Fill < 0 || c.Fill > 30*time.Minute:
 		return errors.New("the duration must be at least 1s, and the fill at most 30m")
+	case c.Ramp < 0 || c.Ramp > 0 && c.Ramp < rampSteps*time.Second:
+		return fmt.Errorf("a ramp must last %ds or more", rampSteps)
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
 		return errors.New("reads can't be negative, and clients and steps must be positive")
 	case len(c.Steps) > 0 && (!c.calm() || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
@@ -148,8 +151,8 @@ func (c *Config) check() error {
 		return errors.New("a run in parts needs --east, --west, and the same --seed and --start-at everywhere")
 	case !c.StartAt.IsZero() && time.Until(c.StartAt) < 0:
 		return fmt.Errorf("the start time passed %v ago", time.Since(c.StartAt).Round(time.Second))
-	case c.Scenario == PausedOwner && c.Overload == 0 && (c.Fill < time.Minute || !c.StartAt.IsZero()):
-		return errors.New("the cluster's capacity is measured only by a fill of a minute or more without --start-at: give --overload")
+	case c.Scenario == PausedOwner && c.Overload == 0 && (c.Fill < time.Minute || c.Ramp > 0 || !c.StartAt.IsZero()):
+		return errors.New("the cluster's capacity is measured only by a fill of a minute or more without --start-at or --ramp: give --overload")
 	}
 	return c.checkExcess()
 }
@@ -169,6 +172,6 @@ func (c *Config) nodeFlags() []string {
 func (l *Load) rate() float64 { return traffic.StandardRate * l.Scale }
 
 func (l *Load) spec(from time.Time) traffic.Spec {
-	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products), Signals: l.Signals, Stadium: l.Scenario == Stadium,
+	return traffic.Spec{Seed: l.Seed, Shape: l.Shape, Rate: l.rate(), PeakRate: l.rate() * slices.Max(append([]float64{1}, l.Steps...)), Sources: l.Sources, Parts: l.Parts, Products: len(l.Products), Signals: l.Signals, Stadium: l.Scenario == Stadium,
 		Cells: cmp.Or(l.Cells, int(traffic.StandardCells*l.Scale)), From: traffic.Millis(from)}
 }

@@ -59,7 +59,7 @@ func (r *run) startImpatientReaders(ctx context.Context) {
 			readers[i] = r.readerWayIn(ctx, region, r.reading[region][i%len(r.reading[region])])
 		}
 		gap := func(from time.Time) time.Duration {
-			return time.Duration(min(rand.ExpFloat64()*2/r.readRate()/r.paceAt(from).reads, 1) * float64(time.Second))
+			return time.Duration(min(rand.ExpFloat64()*2/r.readRate()/r.paceAt(from).reads/r.ramped(from), 1) * float64(time.Second))
 		}
 		reading.Go(func() {
 			for next := time.Now(); r.awaitTurn(ctx, next); next = next.Add(gap(next)) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	recordVersion  = 1
+	recordVersion  = 2
 	maxRecordBytes = 256 << 20
 )
 

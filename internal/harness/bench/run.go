@@ -72,7 +72,7 @@ func Run(ctx context.Context, cfg Config) (*Record, error) {
 	}
 	r := &run{Config: cfg, began: time.Now(), unsettledTicks: map[unsettledTick]bool{}}
 	var err error
-	from := cmp.Or(cfg.StartAt, r.began).Add(-cfg.Fill)
+	from := cmp.Or(cfg.rampStart(), r.began).Add(-cfg.Fill)
 	if r.traffic, err = traffic.New(cfg.spec(from)); err != nil {
 		return nil, err
 	}
@@ -203,19 +203,25 @@ func (r *run) measure(ctx context.Context) {
 	observers.Go(func() { r.showProgress(ctx) })
 	observers.Go(func() { r.monitor(ctx) })
 	observers.Go(func() { r.timeWaking(ctx) })
+	r.scheduleRamp(r.rampStart())
 	if !r.StartAt.IsZero() {
 		r.scheduleFrom(r.StartAt)
 	}
 	r.startSources(ctx)
 	if r.StartAt.IsZero() {
 		r.filling.Wait()
-		r.phase.Store("settling")
+		r.scheduleRamp(time.Now().Add(notice))
 	} else {
-		sleepUntil(ctx, r.StartAt.Add(-r.Settle)) // reads would only slow the fill
+		sleepUntil(ctx, r.StartAt.Add(-r.Settle-r.Ramp)) // reads would only slow the fill
 	}
 	dismiss := r.startNeighbours(ctx)
 	r.startReaders(ctx)
 	r.startWatchers(ctx)
+	if r.Ramp > 0 {
+		r.phase.Store("ramping")
+		sleepUntil(ctx, time.Now().Add(r.Ramp))
+	}
+	r.phase.Store("settling")
 	if r.StartAt.IsZero() {
 		r.awaitLevel(ctx, r.Settle, settleLimit)
 		r.scheduleFrom(time.Now().Add(2 * notice).Truncate(time.Second))

@@ -47,7 +47,7 @@ func (r *run) scripted() bool {
 
 func (r *run) scheduleFrom(start time.Time) {
 	after := func(d time.Duration) event.Millis { return traffic.Millis(start.Add(d)) }
-	s := traffic.Schedule{Start: after(0), End: after(r.Duration), Crowd: traffic.Never}
+	s := traffic.Schedule{Start: after(0), End: after(r.Duration), Crowd: traffic.Never, Changes: slices.Clip(r.traffic.Schedule().Changes)}
 	if r.scripted() {
 		s.End = traffic.Never
 	}
@@ -59,7 +59,7 @@ func (r *run) scheduleFrom(start time.Time) {
 	}
 	if r.Scenario == PausedOwner {
 		rate := cmp.Or(r.Overload, overloadFactor*max(r.rate(), r.record.FillRate))
-		s.Changes = []traffic.RateChange{{At: after(r.FaultAt), Factor: rate / r.rate()}, {At: after(r.FaultAt + r.FaultFor), Factor: 1}}
+		s.Changes = append(s.Changes, traffic.RateChange{At: after(r.FaultAt), Factor: rate / r.rate()}, traffic.RateChange{At: after(r.FaultAt + r.FaultFor), Factor: 1})
 		r.say("the overload will be %.0f events/s", rate)
 	}
 	r.meter.startAt(start)

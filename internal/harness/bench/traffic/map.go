@@ -3,6 +3,7 @@ package traffic
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -21,39 +22,58 @@ const (
 	coldChecked    = 200
 )
 
-// Areas is the number of disjoint sets of zones. A run uses the one numbered
-// by its seed modulo Areas, so runs with consecutive seeds can share a cluster.
+// Areas is the number of disjoint sets of zones. A run uses the one numbered by its seed modulo
+// Areas, so runs with consecutive seeds can share a cluster. A run with more than maxAreaCells
+// uses the next ones too.
 const Areas = 110 * zonesPerBaseCell / zonesPerArea
 
 // Map is the cells of a run: real H3 cells of resolution 9, in zones all over the world.
 type Map struct {
+	Cities int
+
+	seed        uint64
 	busy, quiet [2][]event.Cell // zones, by the region that owns them
+	metros      int             // if not zero, the cells lie side by side in so many of each region's zones
 	inArea      map[event.Cell]bool
-	popular     [2]aliasTable
-	sample      []event.Cell // the hottest first, then the warm, then the cold
+	meetings    []event.Cell
+	// popular holds cells if there is one city, which saves each event a call of cellAt. Otherwise it holds place.nth.
+	popular [2]aliasTable
+	sample  []event.Cell // the hottest first, then the warm, then the cold, then the hottest of each other city
+	cold    []place      // those of the sample
 }
 
-// newMap gives each cell, from the most popular down, to the region that has
-// less so far. So the whole follows the shape, and each region owns half of it.
-func newMap(seed uint64, cells int, shape Shape) *Map {
-	m := &Map{inArea: map[event.Cell]bool{}}
-	m.addZones(seed % Areas)
+// place is a position that every city has: the nth most popular of its cells that a region owns.
+type place struct {
+	owner event.Region
+	nth   int
+}
+
+// newMap gives each of a city's cells, from the most popular down, to the region that has
+// less so far. So the city follows the shape, and each region owns half of it.
+func newMap(seed uint64, cells, cities int, shape Shape) *Map {
+	m := &Map{Cities: cities, seed: seed, inArea: map[event.Cell]bool{}}
+	for i := range uint64(1 + (cells-1)/maxAreaCells) {
+		m.addZones((seed%Areas + i) % Areas)
+	}
+	if shape.clustered {
+		m.metros = max(cities, 1+(cells-1)/(2*cellsPerMetro))
+	}
 	owned := new([2][]event.Cell)
 	weights := new([2][]float64)
 	var total [2]float64
-	ranked := make([]event.Cell, cells)
+	ranked := make([]place, cells/cities)
 	for rank := range ranked {
 		r := event.East
 		if total[event.West] < total[event.East] {
 			r = event.West
 		}
 		w := shape.popularity(rank + 1)
-		ranked[rank] = nthCell(m.busy[r], len(owned[r]), seed)
-		if shape.clustered {
-			metros := m.busy[r][:min(1+(cells-1)/(2*cellsPerMetro), len(m.busy[r]))]
-			ranked[rank] = descend(metros[len(owned[r])%len(metros)], 6, len(owned[r])/len(metros))
+		ranked[rank] = place{r, len(owned[r])}
+		entry := event.Cell(len(owned[r]))
+		if cities == 1 {
+			entry = m.cellAt(ranked[rank], 0)
 		}
-		owned[r], weights[r], total[r] = append(owned[r], ranked[rank]), append(weights[r], w), total[r]+w
+		owned[r], weights[r], total[r] = append(owned[r], entry), append(weights[r], w), total[r]+w
 	}
 	for r := range m.popular {
 		m.popular[r] = newAliasTable(owned[r], weights[r], total[r])
@@ -61,6 +81,19 @@ func newMap(seed uint64, cells int, shape Shape) *Map {
 	m.chooseSample(ranked, dice(seed))
 	return m
 }
+
+// cellAt returns a city's cell at a place.
+func (m *Map) cellAt(p place, city int) event.Cell {
+	zones, n := m.busy[p.owner], p.nth*m.Cities+city
+	if m.metros == 0 {
+		return nthCell(zones, n, m.seed)
+	}
+	metros := min(m.metros, len(zones))
+	return descend(zones[n%metros], 6, n/metros)
+}
+
+// city draws one of the cities.
+func (m *Map) city(random uint64) int { return int(below(scatter(random), uint64(m.Cities))) }
 
 func (m *Map) addZones(area uint64) {
 	var world []event.Cell
@@ -73,14 +106,18 @@ func (m *Map) addZones(area uint64) {
 		}
 	}
 	var cluster settings.Cluster
+	var quiet [2][]event.Cell
 	for i := range uint64(zonesPerArea) {
 		zone := world[i*Areas+area]
 		m.inArea[zone] = true
-		if r := cluster.Home(zone); len(m.quiet[r]) < quietZones {
-			m.quiet[r] = append(m.quiet[r], zone)
+		if r := cluster.Home(zone); len(quiet[r]) < quietZones {
+			quiet[r] = append(quiet[r], zone)
 		} else {
 			m.busy[r] = append(m.busy[r], zone)
 		}
+	}
+	if m.meetings = append(m.meetings, descend(quiet[event.East][0], 6, 0)); len(m.meetings) == 1 {
+		m.quiet = quiet
 	}
 }
 
@@ -101,20 +138,31 @@ func nthCell(zones []event.Cell, n int, seed uint64) event.Cell {
 	return descend(zone, 6, (n/len(zones)*stride+int(below(hash(seed, uint64(zone)), cellsPerZone)))%cellsPerZone)
 }
 
-func (m *Map) chooseSample(ranked []event.Cell, d dice) {
-	m.sample = append(m.sample, ranked[:hottestChecked]...)
+func (m *Map) chooseSample(ranked []place, d dice) {
+	places := slices.Clone(ranked[:hottestChecked])
 	span := float64(len(ranked)) / hottestChecked
 	for range warmChecked {
-		m.sample = append(m.sample, ranked[int(hottestChecked*math.Pow(span, fraction(d.roll())))%len(ranked)])
+		places = append(places, ranked[int(hottestChecked*math.Pow(span, fraction(d.roll())))%len(ranked)])
 	}
 	for range coldChecked {
-		m.sample = append(m.sample, ranked[below(d.roll(), uint64(len(ranked)))])
+		places = append(places, ranked[below(d.roll(), uint64(len(ranked)))])
+	}
+	m.cold = places[hottestChecked+warmChecked:]
+	for i, p := range places {
+		m.sample = append(m.sample, m.cellAt(p, i%m.Cities))
+	}
+	for city := 1; city < m.Cities; city++ {
+		m.sample = append(m.sample, m.cellAt(ranked[0], city))
 	}
 }
 
 // Popular draws one of the cells that a region owns, by popularity.
 func (m *Map) Popular(owner event.Region, random uint64) event.Cell {
-	return m.popular[owner].draw(random)
+	entry := m.popular[owner].draw(random)
+	if m.Cities == 1 {
+		return entry
+	}
+	return m.cellAt(place{owner, int(entry)}, m.city(random))
 }
 
 // Contains reports whether a cell lies in the run's area.
@@ -122,7 +170,10 @@ func (m *Map) Contains(cell event.Cell) bool { return m.inArea[cell.Zone()] }
 
 // MeetingCell is where the parts of a run leave word for each other. It is the
 // same for every run in the area, and gets no traffic.
-func (m *Map) MeetingCell() event.Cell { return descend(m.quiet[event.East][0], 6, 0) }
+func (m *Map) MeetingCell() event.Cell { return m.meetings[0] }
+
+// MeetingCells returns that cell for each of the areas that the run uses.
+func (m *Map) MeetingCells() []event.Cell { return m.meetings }
 
 // ConcertCell is quiet until the concert. The east owns it.
 func (m *Map) ConcertCell() event.Cell { return descend(m.quiet[event.East][0], 6, 1) }

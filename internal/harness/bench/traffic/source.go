@@ -183,13 +183,12 @@ func (s *Source) ride(e *event.Event, home event.Region, d *dice) {
 	}
 }
 
-// gather draws some people to the hot spot of the moment, one of the cold cells that are checked.
+// gather draws some people to their city's hot spot of the moment, a cold cell that is checked in one of the cities.
 func (s *Source) gather(events []event.Event) {
-	cold := s.t.sample[hottestChecked+warmChecked:]
 	for i := range events {
 		e := &events[i]
 		if spell := uint64(e.Time) / uint64(hotSpotStay.Milliseconds()); s.t.shape.hotSpot.hit(hash(e.Actor, spell)) {
-			e.Cell = cold[spell%coldChecked]
+			e.Cell = s.t.cellAt(s.t.cold[spell%coldChecked], s.t.city(e.Actor))
 		}
 	}
 }

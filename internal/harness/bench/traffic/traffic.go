@@ -25,7 +25,8 @@ const (
 
 // Limits of a Spec.
 const (
-	maxCells   = 30_000_000
+	minCells   = 2 * hottestChecked // of a city
+	maxCells   = 300_000_000
 	maxSources = 100_000
 	maxParts   = 1000
 )
@@ -35,6 +36,7 @@ type Spec struct {
 	Seed     uint64
 	Shape    string
 	Rate     float64 // events a second, over both regions
+	PeakRate float64 // the highest that the cities are laid out for, if it is above Rate
 	Cells    int     // there are as many drivers, and 40 riders for every 3
 	Sources  int
 	Products int          // besides the default one
@@ -88,8 +90,8 @@ func New(spec Spec) (*Traffic, error) {
 	switch {
 	case !ok:
 		return nil, fmt.Errorf("unknown shape %q: use one of %v", spec.Shape, Shapes())
-	case spec.Cells < 2*hottestChecked || spec.Cells > maxCells:
-		return nil, fmt.Errorf("there must be %d to %d cells, not %d", 2*hottestChecked, maxCells, spec.Cells)
+	case spec.Cells < minCells || spec.Cells > maxCells:
+		return nil, fmt.Errorf("there must be %d to %d cells, not %d", minCells, maxCells, spec.Cells)
 	case spec.Parts < 1 || spec.Parts > maxParts || spec.Parts > 1 && spec.Parts%2 == 1:
 		return nil, fmt.Errorf("there must be 1 part or an even number up to %d, half for each region", maxParts)
 	case spec.Sources < max(4, spec.Parts) || spec.Sources > maxSources || spec.Sources%2 == 1:
@@ -98,8 +100,10 @@ func New(spec Spec) (*Traffic, error) {
 		return nil, fmt.Errorf("the share of signals must be from 0 to 1, not %v", spec.Signals)
 	case !(spec.Rate > 0):
 		return nil, fmt.Errorf("the rate must be positive, not %v", spec.Rate)
+	case spec.Cells/spec.cities() > maxCityCells:
+		return nil, fmt.Errorf("at this rate there may be at most %d cells, not %d", maxCityCells*spec.cities(), spec.Cells)
 	}
-	t := &Traffic{Spec: spec, Map: newMap(spec.Seed, spec.Cells, shape), shape: shape}
+	t := &Traffic{Spec: spec, Map: newMap(spec.Seed, spec.Cells, spec.cities(), shape), shape: shape}
 	t.Reschedule(Schedule{Start: Never, End: Never, Crowd: Never})
 	t.addSources()
 	t.addProbers()
