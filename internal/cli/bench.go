@@ -68,6 +68,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.StringVar(&f.Shape, "shape", "standard", strings.Join(traffic.Shapes(), ", "))
 	flags.StringVar(&f.Via, "via", bench.ViaGo, "the way in for the load: "+strings.Join(bench.Ways, ", "))
 	flags.StringVar(&f.ReadVia, "read-via", "", "the way in for the load's reads (default: that of --via)")
+	flags.BoolVar(&f.Unpinned, "unpinned-reads", false, "let the Go client take the load's reads to the other region, as an application's would")
 	flags.BoolVar(&f.SendersPort, "senders-port", false, "send plain readers to the senders' port, even if the nodes have a read port")
 	flags.Float64Var(&f.Scale, "scale", 0.1, "of the standard load: 2M events and 100k cell reads a second, over 3M cells; above 1 it adds cities")
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long to measure; a scenario that needs longer takes it")
@@ -104,6 +105,8 @@ func (f *benchFlags) declarePlace(cmd *cobra.Command) {
 	flags.BoolVar(&f.Keep, "keep", false, "own cluster: leave its data and logs")
 	flags.StringArrayVar(&f.NodeFlags, "node-flag", nil, "own cluster: a flag for every node, such as --node-flag=--shards=8")
 	flags.StringVar(&f.NodeCores, "node-cores", "", "own cluster: the cores that all nodes share, such as 0-3, or in slow-hosts divide; needs Linux's taskset")
+	flags.IntVar(&f.Join, "join", 45, "own cluster: the nodes that growth adds to the east")
+	flags.StringVar(&f.JoinCores, "join-cores", "", "own cluster: the cores that added nodes share (default: --node-cores)")
 	flags.StringSliceVar(&f.URLs[0], "east", nil, "URLs of a few nodes in the east")
 	flags.StringSliceVar(&f.URLs[1], "west", nil, "URLs of a few nodes in the west")
 	flags.StringSliceVar(&f.ReadURLs[0], "east-reads", nil, "URLs of read ports in the east, for readers that don't use the Go client")
@@ -140,6 +143,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		} else if f.FaultFor == 0 {
 			f.FaultFor = 10 * time.Minute
 		}
+	}
+	if f.Scenario != bench.Growth {
+		f.Join = 0
 	}
 	switch {
 	case f.Scenario == bench.Flood && flags.Changed("excess"):

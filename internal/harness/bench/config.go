@@ -34,12 +34,14 @@ const (
 	FreezeNode  = "freeze-node"
 	KillRegion  = "kill-region"
 	Overload    = "overload"
+	Large       = "large"
+	Growth      = "growth"
 	Flood       = "flood"
 	SlowHosts   = "slow-hosts"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Rush, Concert, Stadium, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, Flood, SlowHosts}
+var Scenarios = []string{Steady, Rush, Large, Concert, Stadium, Growth, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, Flood, SlowHosts}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -70,8 +72,11 @@ type Load struct {
 	Ramp     time.Duration `json:"ramp_ns,omitempty"` // for how long the load steps up, between the fill and the settling
 	Duration time.Duration `json:"duration_ns"`       // a scenario that needs longer takes it
 	Steps    []float64     `json:"steps,omitempty"`   // multiples of the rate, each for an equal share of Duration
-	Streams  int           `json:"streams,omitempty"` // of multipliers, over all parts
-	Crowd    bool          `json:"crowd,omitempty"`   // the concert's crowd comes, whatever the scenario
+	Join     int           `json:"join,omitempty"`    // the nodes that growth adds
+	// Unpinned lets the Go client take the load's reads to the other region. Probes and the recount never go there.
+	Unpinned bool `json:"unpinned_reads,omitempty"`
+	Streams  int  `json:"streams,omitempty"` // of multipliers, over all parts
+	Crowd    bool `json:"crowd,omitempty"`   // the concert's crowd comes, whatever the scenario
 
 	// The cluster's settings of these names. The load is spread over the products, and free drivers are recounted.
 	Products []string      `json:"products,omitempty"`
@@ -104,7 +109,8 @@ type Config struct {
 	Binary    string // twinsurge; this executable if empty
 	NodeFlags []string
 	NodeCores string
-	Keep      bool // leave the cluster's directory
+	JoinCores string // those of the nodes that a scenario adds; NodeCores if empty
+	Keep      bool   // leave the cluster's directory
 
 	// ReadURLs are the read ports of each region, which plain readers use unless SendersPort is set.
 	// Run finds those of a cluster of its own.
@@ -136,7 +142,7 @@ func (c *Config) check() error {
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
 		return errors.New("reads can't be negative, and clients and steps must be positive")
 	case len(c.Steps) > 0 && (!c.calm() || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
-		return fmt.Errorf("steps need the scenario steady, rush or slow-hosts, and a duration that gives each a multiple of %v", worstOf)
+		return fmt.Errorf("steps need the scenario steady, rush, large or slow-hosts, and a duration that gives each a multiple of %v", worstOf)
 	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
 		return errors.New("give addresses in both regions, with --east and --west")
 	case !c.remote() && c.Nodes != 0 && c.Nodes < local.DefaultNodes: // such a cluster would never become ready
@@ -145,6 +151,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("kill-domain needs a cluster of its own, with --nodes of %d or more", DomainNodes)
 	case c.Scenario == SlowHosts && (c.remote() || c.NodeCores == "" || c.Reads == 0):
 		return errors.New("slow-hosts needs reads, and a cluster of its own with --node-cores")
+	case c.Scenario == Growth && !c.remote() && c.Join < 1:
+		return errors.New("growth needs a --join of 1 or more")
 	case c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("parts are numbered from 0 to %d", c.Parts-1)
 	case c.Parts > 1 && (!c.remote() || c.StartAt.IsZero()):

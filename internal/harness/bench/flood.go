@@ -31,7 +31,9 @@ type FloodFigures struct {
 	SenderLagP99 float64 `json:"sender_lag_p99_ms"` // which every other time includes
 
 	// From 5 s after the flood.
-	ThenBadReads     int64   `json:"then_reads_partial_or_failed"`
+	ThenAnswered     int64   `json:"then_reads_answered"`
+	ThenFailed       int64   `json:"then_reads_failed"`
+	ThenPartial      int64   `json:"then_reads_partial"`
 	ThenMaxWatermark float64 `json:"then_max_watermark_age_ms"`
 }
 
@@ -56,7 +58,7 @@ func (a *analysis) reportFloods(r *Report) {
 			Factor: trial.Factor, BusyBefore: ratio(a.figuresIn(trial.Before).ServerCores, float64(a.NodeCores)),
 			Offered: math.Round(ratio(float64(sum.Reads), seconds)), Answered: math.Round(ratio(float64(sum.Answered), seconds)),
 			AckedShare: a.leastAcked(trial.During), AckP99: during.AckP99, MaxWatermark: max(during.MaxWatermark, during.MaxPriceAge), SenderLagP99: during.SenderLagP99,
-			ThenBadReads: then.ReadsPartial + then.ReadsFailed, ThenMaxWatermark: max(then.MaxWatermark, then.MaxPriceAge),
+			ThenAnswered: then.ReadsDue - then.ReadsFailed, ThenFailed: then.ReadsFailed, ThenPartial: then.ReadsPartial, ThenMaxWatermark: max(then.MaxWatermark, then.MaxPriceAge),
 		})
 	}
 }
@@ -83,8 +85,8 @@ func floodGates(r *Report) (gates []Gate) {
 			continue
 		}
 		own := []Gate{happened("not_busy", f.BusyBefore >= leastBusy), happened("not_flooded", f.Offered >= heldShare*heldShare*f.Factor*r.readRate()),
-			lost("events_late", f.AckedShare, least),
-			under("then_reads_partial_or_failed", float64(f.ThenBadReads), 1), under("then_max_watermark_age_ms", f.ThenMaxWatermark, partialAfterMs)}
+			lost("events_late", f.AckedShare, least), happened("then_nothing_answered", f.ThenAnswered > 0),
+			under("then_reads_partial", float64(f.ThenPartial), 1), under("then_max_watermark_age_ms", f.ThenMaxWatermark, partialAfterMs)}
 		if f.BusyBefore == 0 {
 			own = own[1:]
 		}

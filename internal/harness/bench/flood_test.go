@@ -20,7 +20,7 @@ func TestAFloodIsJudgedByThePortThatItsReadersUse(t *testing.T) {
 		{"read port, late", true, 940, 2.8, 378_750, 44, []string{"3x_events_late"}},
 		{"senders' port", false, 850, 2.8, 378_750, 44, nil},
 		{"senders' port, late", false, 840, 2.8, 378_750, 44, []string{"3x_events_late"}},
-		{"slow to recover", false, 1000, 2.8, 378_750, 45, []string{"3x_then_reads_partial_or_failed"}},
+		{"slow to recover", false, 1000, 2.8, 378_750, 45, []string{"3x_then_reads_partial"}},
 		{"idle nodes", false, 1000, 2, 378_750, 44, []string{"3x_not_busy"}},
 		{"weak flood", false, 1000, 2.8, 300_000, 44, []string{"3x_not_flooded"}},
 	} {

@@ -46,6 +46,12 @@ func steadyGates(f Figures) []Gate {
 	return append(serviceGates(f), under("price_p99_ms", f.PriceP99, 2000), under("max_watermark_age_ms", max(f.MaxWatermark, f.MaxPriceAge), partialAfterMs))
 }
 
+// largeGates are for clusters of many machines, of which some are always being slowed by their hosts.
+func largeGates(f Figures) []Gate {
+	return []Gate{happened("nothing_read", f.ReadsDue > 0), under("events_shed", float64(f.EventsShed), 1), under("partial_or_failed_share", f.BadReadShare, 0.001),
+		under("ack_p99_ms", f.AckP99, 500), under("read_p99_ms", max(f.ReadP99, f.StrayReadP99), 500), under("many_read_p99_ms", f.ManyReadP99, 1000)}
+}
+
 func gatesOf(r *Report) []Gate {
 	gates := []Gate{under("wrong", float64(r.Wrong), 1)}
 	ownerMoved := happened("no_epoch_changed", r.EpochChanges > 0)
@@ -54,6 +60,10 @@ func gatesOf(r *Report) []Gate {
 		return slices.Concat(gates, steadyGates(r.Figures), growthGates(r))
 	case Rush:
 		return slices.Concat(gates, rushGates(r.Figures), growthGates(r))
+	case Large:
+		return append(gates, largeGates(r.Figures)...)
+	case Growth:
+		return append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, milliseconds(promisedPause)))
 	case Concert, Stadium:
 		return append(append(gates, ownerMoved, under("max_pause_ms", r.MaxPause, 1000),
 			under("add_s", r.AddS, 60), under("remove_s", r.RemoveS, 60)), steadyGates(r.Figures)...)

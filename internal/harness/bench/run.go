@@ -39,8 +39,8 @@ type run struct {
 	began   time.Time
 
 	senders [2][]*client.Client // as an application would have them: they fail over
-	pinned  [2]*client.Client   // for reads, and for resends that must reach that region
-	reading [2][]*client.Client // the impatient readers
+	pinned  [2]*client.Client   // for reads that are checked, and for resends that must reach that region
+	reading [2][]*client.Client // for the load's reads
 	probing [2][]way            // what the probes are sent by
 	away    [2]way              // what resends are sent by that must reach that region
 	dialled [2]atomic.Int64     // plain clients, which take the nodes in turn
@@ -133,7 +133,7 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 	}
 	r.say("starting a cluster in %s", dir)
 	r.cluster, err = local.Up(ctx, r.inDomains(local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
-		NodeCores: r.NodeCores, OwnCores: r.hosts, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
+		NodeCores: r.NodeCores, OwnCores: r.hosts, JoinCores: r.JoinCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
 	if err != nil {
 		return nil, err
 	}
@@ -180,8 +180,11 @@ func (r *run) connect(ctx context.Context) (err error) {
 		for range r.Clients {
 			r.senders[p.Region] = append(r.senders[p.Region], dial(p.Region, false))
 		}
-		for len(r.reading[p.Region]) < map[string]int{Overload: readingClients, Flood: floodingClients}[r.Scenario] {
-			r.reading[p.Region] = append(r.reading[p.Region], dial(p.Region, true))
+		for range r.ownReadingClients() {
+			r.reading[p.Region] = append(r.reading[p.Region], dial(p.Region, !r.Unpinned))
+		}
+		if r.reading[p.Region] == nil {
+			r.reading[p.Region] = []*client.Client{r.pinned[p.Region]}
 		}
 		for _, c := range r.senders[p.Region] {
 			r.probing[p.Region] = append(r.probing[p.Region], r.wayIn(ctx, p.Region, c))

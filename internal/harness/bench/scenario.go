@@ -37,7 +37,7 @@ func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert || l.Sce
 
 // calm reports whether the scenario has no fault, or one that lasts the whole run.
 func (l *Load) calm() bool {
-	return l.Scenario == Steady || l.Scenario == Rush || l.Scenario == SlowHosts
+	return slices.Contains([]string{Steady, Rush, Large, SlowHosts}, l.Scenario)
 }
 
 // scripted reports whether the run causes faults itself, and so ends when they are over.
@@ -79,7 +79,7 @@ func (r *run) play(ctx context.Context) {
 	if !r.scripted() {
 		return
 	}
-	script := map[string]func(context.Context) error{Concert: r.playConcert, Stadium: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload, Flood: r.playFlood,
+	script := map[string]func(context.Context) error{Concert: r.playConcert, Stadium: r.playConcert, LongCut: r.playCut, KillDomain: r.playKillDomain, Overload: r.playOverload, Flood: r.playFlood, Growth: r.playGrowth,
 		PausedOwner: r.playPausedOwner, KillNode: r.playKill, FreezeNode: r.playFreeze, KillRegion: r.playKillRegion}[r.Scenario]
 	if sleepUntil(ctx, r.start().Add(r.FaultAt)) {
 		if err := script(ctx); err != nil && ctx.Err() == nil {

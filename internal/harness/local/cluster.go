@@ -40,6 +40,7 @@ type Config struct {
 	NodeEnv   []string          // added to every node's environment, as KEY=value
 	NodeCores string            // those that every node keeps to from its start, as Linux's taskset lists them; any if empty
 	OwnCores  []int             // in place of NodeCores: each node takes the next of these, and keeps to that one core
+	JoinCores string            // in place of NodeCores, for nodes that were added after the launch
 	Witness   bool              // also run a witness, at a third site
 	Faults    bool              // give each node a FaultsFile to obey
 	NoInit    bool              // the caller runs "twinsurge init", as it must if the nodes have certificates
@@ -256,6 +257,9 @@ func (c *Cluster) start(members ...*member) error {
 		cores := c.config.NodeCores
 		if i, own := slices.Index(c.layout.Members, m), c.config.OwnCores; i >= 0 && len(own) > 0 {
 			cores = strconv.Itoa(own[i%len(own)])
+		}
+		if m.joined {
+			cores = cmp.Or(c.config.JoinCores, cores)
 		}
 		if cores != "" {
 			cmd = exec.Command("taskset", append([]string{"-c", cores}, cmd.Args...)...)

@@ -40,6 +40,7 @@ type member struct {
 	Ports  portBlock    `json:"first_port"`
 	PID    int          `json:"pid"` // of its latest process
 
+	joined  bool      // it was added after the launch
 	process *process  // nil until it is started
 	flags   *[]string // in place of NodeFlags, unless nil
 }

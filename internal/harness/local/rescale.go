@@ -150,7 +150,7 @@ func (c *Cluster) grow(region string, count int) ([]string, error) {
 	}
 	var names []string
 	for _, m := range members {
-		names = append(names, m.Name)
+		names, m.joined = append(names, m.Name), true
 	}
 	return names, c.start(members...)
 }

@@ -91,7 +91,7 @@ func (n jsonNode) read(ctx context.Context, method, path string, body []byte, pa
 
 // skim searches an answer without parsing it, for the same reason that send writes its JSON by hand.
 func skim(answer []byte) (Answer, error) {
-	return Answer{Partial: bytes.Contains(answer, []byte(`partial":true`))}, nil
+	return Answer{Partial: bytes.Contains(answer, []byte(`"partial":true`))}, nil
 }
 
 func (n jsonNode) cell(ctx context.Context, cell, product string) (Answer, error) {

@@ -158,7 +158,11 @@ func (m *Map) chooseSample(ranked []place, d dice) {
 
 // Popular draws one of the cells that a region owns, by popularity.
 func (m *Map) Popular(owner event.Region, random uint64) event.Cell {
-	entry := m.popular[owner].draw(random)
+	return m.cellOf(m.popular[owner].draw(random), owner, random)
+}
+
+// cellOf returns the cell that an entry of the owner's table stands for, in a city that random decides.
+func (m *Map) cellOf(entry event.Cell, owner event.Region, random uint64) event.Cell {
 	if m.Cities == 1 {
 		return entry
 	}

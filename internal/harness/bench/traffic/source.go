@@ -145,11 +145,7 @@ func (s *Source) fill(events []event.Event, due event.Millis, turn uint64, d *di
 			e.Actor = scatter(e.Actor + s.t.Seed)
 		}
 	}
-	// The cells are looked up in a pass of their own, so that the cache misses overlap.
-	for i := range events {
-		e := &events[i]
-		e.Cell = s.t.Popular(event.Region(e.Cell&1), uint64(e.Cell))
-	}
+	s.t.lookUp(events)
 	if shape.hotSpot > 0 {
 		s.gather(events)
 	}
@@ -163,6 +159,20 @@ func (s *Source) fill(events []event.Event, due event.Millis, turn uint64, d *di
 
 // draft stands in for a cell until it is looked up: a random word, with the owner in its lowest bit.
 func draft(home event.Region, random uint64) event.Cell { return event.Cell(random&^1 | uint64(home)) }
+
+// lookUp replaces each draft with the cell that Popular gives for it. The table is read in a
+// pass of its own, so that the cache misses overlap.
+func (m *Map) lookUp(events []event.Event) {
+	var entries [256]event.Cell
+	for some := range slices.Chunk(events, len(entries)) {
+		for i := range some {
+			entries[i] = m.popular[some[i].Cell&1].draw(uint64(some[i].Cell))
+		}
+		for i := range some {
+			some[i].Cell = m.cellOf(entries[i], event.Region(some[i].Cell&1), uint64(some[i].Cell))
+		}
+	}
+}
 
 func (s *Source) ping(e *event.Event, home event.Region, driver uint64) {
 	e.Actor = s.drivers.id(home, driver)
