@@ -56,3 +56,4 @@ These are from a shared machine, with only three cores for the nodes and the ben
 | `--scenario slow-hosts --node-cores A,B --scale 0.02 --reads 4 --duration 20s`: three nodes on each core, of which the neighbour took 44% | **Missed.** Of 40,413 reads, 81 failed and 106 were partial, after 1,447 refusals. Over 1% of wide reads failed. The busiest node used 0.15 of a core. |
 | `--scenario flood --node-cores A --read-via http --scale 0.03 --excess 10 --fault-for 10s`: 80% busy before | 99.8% of events were acknowledged in time. Of 7,232 reads a second, 380 were answered, which is half as many as before the flood. Watermarks were up to 3.4 s old. |
 | The same at `--scale 0.08 --reads 0.5 --excess 3,10`, where half of the reads failed even before | Events in time fell to 55% at three times, did not recover between the floods, and were 14% at ten times. It was stopped before its recount. |
+| `--scenario growth --node-cores A --join-cores B --join 6 --scale 0.03` | The six nodes carried their share after 15.9 s, and the longest pause was 1.0 s. The 45 nodes of the gate have not been tried. |
