@@ -5,15 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
 	"github.com/twinsurge/twinsurge/internal/log/replication"
+	"github.com/twinsurge/twinsurge/internal/log/shard/shardpb"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/platform/actor/actortest"
 )
 
 // healed returns twins whose link has just come back, after the east took events for the whole of a cut.
-func healed(t *testing.T, cut time.Duration) *twins {
-	w := newTwins(t, 1, func(w *twins) { w.cluster.Shards = 64 }) // so that leastDrain is little
+func healed(t *testing.T, cut time.Duration, options ...func(*twins)) *twins {
+	w := newTwins(t, 1, append(options, func(w *twins) { w.cluster.Shards = 64 })...) // so that leastDrain is little
 	events := make([]event.Event, 256)
 	for i := range events {
 		events[i] = event.Event{Time: actortest.Epoch, Cell: 0x892a100d2c3ffff, Actor: w.Rand.Uint64()}
@@ -108,5 +112,56 @@ func TestABacklogKeepsItsShareBesideRangesThatLagALittle(t *testing.T) {
 	w.drainBeside(18*time.Second, lagging) // the throttle starts from none of the twin's rate
 	if speed := w.drainBeside(2*time.Second, lagging); speed < 1.25 || speed > 2 {
 		t.Errorf("it drains at %.2f", speed)
+	}
+}
+
+func fourRanges(w *twins) { w.cluster.Ranges = 4 }
+
+// drainBesideAFullNode has three nodes report to the west, each with one range. Two have CPU for
+// four times real time. The third is always full, and its range lags beyond the speed slowest.
+// It returns the mean speed of the last ten seconds.
+func (w *twins) drainBesideAFullNode(slowest float64) (mean float64) {
+	l := w.leader(west)
+	report := func(node string, r uint32, busy float64, lag event.Millis) {
+		at := &feedpb.Position{Incarnation: l.tip.Pairing().Incarnation, Closed: int64(l.ledger.Closed() - lag)}
+		from := l.env.Self()
+		from.Node = node
+		l.Receive(from, &feedpb.Progress{Seq: uint64(w.Uptime()), ValidForMs: 1000, Busy: float32(busy),
+			Applied: []*feedpb.Cursor{{At: at, Ranges: []uint32{r}}}})
+	}
+	nodes := func(speed float64) (float64, event.Millis) {
+		busy := 0.4 + (replication.BusyTarget-0.4)*speed/4
+		report("ordinary", 1, busy, 0)
+		report("full", 2, 1, event.Millis(max(speed-slowest, 0)*300))
+		return busy, 0
+	}
+	w.drainBeside(15*time.Second, nodes)
+	from := l.ledger.TwinClosed()
+	w.drainBeside(10*time.Second, nodes)
+	return float64(l.ledger.TwinClosed()-from) / 10_000
+}
+
+func TestOneFullNodeDoesNotHoldBackARegionWhoseTwinIsCurrent(t *testing.T) {
+	if speed := healed(t, 4*time.Minute, fourRanges).drainBesideAFullNode(100); speed < 3.5 || speed > 5 {
+		t.Errorf("the median node has room for 4 times real time, and the backlog drains at %.2f", speed)
+	}
+}
+
+func TestAFullNodesRangesKeepUpThoughTheTwinIsCurrent(t *testing.T) {
+	if speed := healed(t, 4*time.Minute, fourRanges).drainBesideAFullNode(2); speed > 3 {
+		t.Errorf("a range lags beyond 2 times real time, and the backlog drains at %.2f", speed)
+	}
+}
+
+func TestTheBusiestNodeSetsThePaceWhileTheTwinIsBehindToo(t *testing.T) {
+	w := healed(t, 4*time.Minute, fourRanges)
+	w.Lose = func(from, _ actor.Addr, msg proto.Message) bool {
+		if r, ok := msg.(*shardpb.Receipt); ok && from.Region == east {
+			r.Lag = time.Minute.Milliseconds()
+		}
+		return false
+	}
+	if speed := w.drainBesideAFullNode(100); speed < 1.2 || speed > 2 {
+		t.Errorf("a node is full and the twin can't answer for it, and the backlog drains at %.2f", speed)
 	}
 }
