@@ -16,6 +16,11 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [one-dialer](one-dialer.md) | Names, stale addresses, nodes that take no new connections, and when status advises a drastic step |
 | [gate-and-search](gate-and-search.md) | A gate with no fresh randomness, and a search for new bugs |
 | [first-checks-of-version-6](runs/first-checks-of-version-6.md) | What the outside check found in the first fixes |
+| [benchmark-gates](benchmark-gates.md) | How the benchmark imitates slow hosts and floods, and adds cities above scale 1 |
+| [first-search](runs/first-search.md) | What the first run of `scripts/search` found |
+| [edge-servers](edge-servers.md) | Which gRPC and HTTP servers the edge should use |
+| [wasted-work](wasted-work.md) | What the scrub, the survey of the twin's events and copies of entries cost |
+| [drain-by-the-median](drain-by-the-median.md) | Why one full node no longer sets the pace of a restarted region, and what still bounds a drain |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
@@ -183,5 +188,5 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 Some choices had no trial of their own, and their reasons are beside them: the [packed block](../docs/formats/block.md), the [lanes between nodes](../internal/platform/mesh/mesh.go),
 and [certificates and tokens](../docs/guides/security.md).
 
-The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go),
+The folders hold the throwaway programs behind some of the numbers: [log-trials](log-trials/README.md), [wal-trial](wal-trial/main.go), [edge-servers](edge-servers/main.go),
 [link-trial](link-trial/main.go) and [api-transport](api-transport/trial.go). None is part of the binary. [Changes that are not applied](patches/README.md) are patches, and `runs/results` has the runs' reports.
