@@ -110,8 +110,9 @@ func (m *Map) addZones(area uint64) {
 	for i := range uint64(zonesPerArea) {
 		zone := world[i*Areas+area]
 		m.inArea[zone] = true
-		if r := cluster.Home(zone); len(quiet[r]) < quietZones {
-			quiet[r] = append(quiet[r], zone)
+		r := cluster.Home(zone)
+		if own := &quiet[r]; len(*own) < quietZones {
+			*own = append(*own, zone)
 		} else {
 			m.busy[r] = append(m.busy[r], zone)
 		}
