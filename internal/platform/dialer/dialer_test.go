@@ -71,13 +71,15 @@ func (n *network) connect(ctx context.Context, _, addr string) (net.Conn, error)
 }
 
 func (n *network) dialer(saved map[string][]netip.Addr) *Dialer {
+	if n.logger == nil {
+		n.logger = slog.New(slog.NewTextHandler(&n.log, nil))
+	}
 	return New(Config{Lookup: n.lookup, Connect: n.connect, Saved: saved, Logger: n.logger})
 }
 
 func simulate(t *testing.T, test func(*testing.T, *network, *Dialer)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{record: "192.0.2.1", listening: "192.0.2.1"}
-		n.logger = slog.New(slog.NewTextHandler(&n.log, nil))
 		test(t, n, n.dialer(nil))
 		time.Sleep(time.Minute) // for the lookups to end
 	})
