@@ -218,7 +218,7 @@ func TestTheKafkaSourceCountsEachRecordOnceInNarrowCases(t *testing.T) {
 			must(t, os.WriteFile(changed, []byte("{cell: cell, kind: {always: RIDE_REQUEST}, actor: {from: actor, format: string}, time: {from: time_ms, format: unix_ms}}"), 0o600))
 			r.produce(0, 1)
 			r.readBy(51, first, again)
-			other := r.source("--group", "changed", "--mapping", changed)
+			other := r.source("--group", "changed", "--mapping", changed, "--reused-offsets", "dead-letter")
 			other.reports(`records_total\{outcome="identity_reused"`, 51)
 			r.readBy(51, other)
 		},
