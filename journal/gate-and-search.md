@@ -46,3 +46,11 @@ Seven tests failed for reasons in the code, and none for want of CPU:
 - Three wanted advice at once that status now holds back for 10 s.
 - A Kafka source that waited for its upgrade check showed no wait in its metrics.
 - In a cut, a rebuild with a short timeout was refused for an expired guard. Status waited for the twin after it had read the clocks that date the guard.
+
+## Whole runs on a quiet machine
+
+| commit | time | result |
+|---|---|---|
+| 01c54f23 | 13 min 31 s | Failed: a lint in the benchmark, a test's nil logger, and a Kafka test that expected the old default for reused offsets |
+| f1f064be | 13 min 25 s | Passed |
+| f1f064be | Stopped at the failure | `TestALeaderThatTakesNoNewConnectionsGivesWay` failed by chance. A new cluster was spreading its leaders, so the node led no log for 37 ms, and the test asked `/readyz` before the fault was found. It now first waits for status to name the node |

@@ -37,13 +37,14 @@ func TestALeaderThatTakesNoNewConnectionsGivesWay(t *testing.T) {
 	})
 	other := c.names(east)[(slices.Index(c.names(east), bad)+1)%3]
 	c.afflict(bad, faults.Faults{NewConnections: faults.Refuses})
+	// A new cluster spreads its leaders, so a node can lead no log for a moment before the fault is found.
+	c.waitForStatusToSay(other, "running, but unreachable: "+bad, "the last error from")
 	c.waitForStatus(east, bad+" leads no log", func(s status) bool {
 		return !slices.ContainsFunc(s.Shards, func(shard shardStatus) bool { return shard.Leader == bad || shard.Leader == "" })
 	})
 	if err := get(c.Node(bad).URL+"/readyz", new(any)); err == nil || !strings.Contains(err.Error(), "can't connect to "+bad) {
 		t.Errorf("its /readyz gives %v", err)
 	}
-	c.waitForStatusToSay(other, "running, but unreachable: "+bad, "the last error from")
 	eventually(t, "a peer has logged its dial's error", func() error {
 		log, _ := os.ReadFile(c.Node(other).Log)
 		return unless(strings.Contains(string(log), "cannot connect to a peer"), "its log is:\n%s", log)
