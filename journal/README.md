@@ -23,6 +23,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [drain-by-the-median](drain-by-the-median.md) | Why one full node no longer sets the pace of a restarted region, and what still bounds a drain |
 | [sealing-once](sealing-once.md) | A load that seals each second once: an untested patch |
 | [fixed-shares](fixed-shares.md) | An unfinished trial of fixed shares of CPU for reads |
+| [edge](edge.md) | The first stage of the edge, which is still a patch, and the steps that remain |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/platform/faults"
 )
@@ -37,11 +38,13 @@ func TestALeaderThatTakesNoNewConnectionsGivesWay(t *testing.T) {
 	})
 	other := c.names(east)[(slices.Index(c.names(east), bad)+1)%3]
 	c.afflict(bad, faults.Faults{NewConnections: faults.Refuses})
+	afflicted := time.Now()
 	// A new cluster spreads its leaders, so a node can lead no log for a moment before the fault is found.
 	c.waitForStatusToSay(other, "running, but unreachable: "+bad, "the last error from")
 	c.waitForStatus(east, bad+" leads no log", func(s status) bool {
 		return !slices.ContainsFunc(s.Shards, func(shard shardStatus) bool { return shard.Leader == bad || shard.Leader == "" })
 	})
+	must(t, unless(time.Since(afflicted) < patience, "it took %v to give way", time.Since(afflicted)))
 	if err := get(c.Node(bad).URL+"/readyz", new(any)); err == nil || !strings.Contains(err.Error(), "can't connect to "+bad) {
 		t.Errorf("its /readyz gives %v", err)
 	}

@@ -24,4 +24,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [frames-in-own-memory](frames-in-own-memory.patch) | cdbf3203 | A long message points into its frame, and is not copied out of it. No gain showed in a cluster | [wasted-work](../wasted-work.md#copies-of-entries) |
 | [seal-once-in-a-load](seal-once-in-a-load.patch) | b5eb2a67 | A load seals each second once. One run of its benchmark was 5 to 46% faster. No test has been run on it | [sealing-once](../sealing-once.md) |
 | [fixed-shares-for-reads](fixed-shares-for-reads.patch) | 900f2c5b | Reads get a fixed share of a node's CPU in place of a searched rate. It is unfinished, and has no tests | [fixed-shares](../fixed-shares.md) |
-| [edge-listener-and-relay](edge-listener-and-relay.patch) | 269851b8 | The first two files of the edge: a listener with a fixed number of connections, and a way to relay through the Go client. Never run | [edge-servers](../edge-servers.md) |
+| [edge-first-stage](edge-first-stage.patch) | 269851b8 | `twinsurge edge`, with gathered HTTP/1.1 reads and a read port. It compiles, and has never been run | [edge](../edge.md) |
