@@ -208,7 +208,7 @@ func (u *oldCluster) checkFinished() {
 	}
 	for _, region := range regions {
 		u.checkSteering(region)
-		u.waitForStatus(region, "the version has risen", func(s status) bool { return s.ClusterVersion == 5 })
+		u.waitForStatus(region, "the version has risen", func(s status) bool { return s.ClusterVersion == 6 })
 	}
 }
 
@@ -235,9 +235,9 @@ func (u *oldCluster) answerAsOld(region string) (stop func()) {
 // This guards every change to a stored format. internal/migrate/releases/write.py says what the directories hold.
 func TestAnEarlierReleaseIsUpgradedARegionAtATime(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"1-cut", "2-cut", "3-calm", "3-cut", "3-rebuilt", "4-cut", "4-rebuilt"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-calm", "3-cut", "3-rebuilt", "4-cut", "4-rebuilt", "5-cut", "5-rebuilt"} {
 		t.Run(name, func(t *testing.T) {
-			if name != "3-cut" && name != "4-cut" {
+			if name != "3-cut" && name != "4-cut" && name != "5-cut" {
 				long(t)
 			}
 			t.Parallel()
@@ -302,7 +302,7 @@ func TestThePricesOfVersion1OutlastALeapThatIsInDoubt(t *testing.T) {
 func TestAnEarlierReleasesDataOpensMonthsLater(t *testing.T) {
 	long(t)
 	t.Parallel()
-	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut", "5-cut"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)

@@ -58,14 +58,14 @@ func hashes(t *testing.T, disk vfs.FS, dir string) map[string]uint64 {
 }
 
 func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
-	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut"} {
+	for _, name := range []string{"1-cut", "2-cut", "3-cut", "4-cut", "5-cut"} {
 		t.Run(name, func(t *testing.T) {
 			disk := unpack(t, name)
 			old := hashes(t, disk, eastDir)
 			converted := maps.Clone(old)
 			delete(converted, eastDir+"/owner.version-"+name[:1])
-			converted[eastDir+"/owner.version-5"] = xxhash.Sum64(nil) // which every earlier release refuses
-			if name != "1-cut" {
+			converted[eastDir+"/owner.version-6"] = xxhash.Sum64(nil) // which every earlier release refuses
+			if name != "1-cut" && name != "5-cut" {
 				converted[eastDir+"/"+skippedVersion5] = xxhash.Sum64(nil)
 			}
 			mayDiffer := func(path string, _ uint64) bool {
@@ -94,7 +94,9 @@ func TestAConversionEndsTheSameAfterACrashAtAnyWrite(t *testing.T) {
 			if converted[view] = hashes(t, disk, eastDir)[view]; (converted[view] != old[view]) != (name == "1-cut") {
 				t.Error("the cached plans of version 1, and only those, should be rewritten")
 			}
-			converted[view+".earlier"] = converted[view]
+			if name != "5-cut" {
+				converted[view+".earlier"] = converted[view]
+			}
 			durably, pieces := disk.CrashClone(vfs.CrashCloneCfg{}), windowPieces(t, disk, 2)
 			if len(crashes) == 0 || !maps.Equal(others(durably), converted) || len(pieces) == 0 || !slices.Equal(windowPieces(t, durably, 2), pieces) {
 				t.Fatal("the conversion is not durable")

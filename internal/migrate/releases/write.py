@@ -211,6 +211,8 @@ CASES: dict[str, tuple[str, int, Callable[[Cluster], None]]] = {
     "3-unfinished": ("49e901c7", 3, Cluster.override),
     "4-cut": ("263c8dce", 4, restarted_in_a_cut),
     "4-rebuilt": ("263c8dce", 4, rebuilt),
+    "5-cut": ("9e3ba8e0", 5, restarted_in_a_cut),
+    "5-rebuilt": ("9e3ba8e0", 5, rebuilt),
 }
 
 

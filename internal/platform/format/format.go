@@ -26,7 +26,7 @@ type Format struct {
 // The stored formats. Directory stands for all that has no version of its own, such
 // as the fields of log entries, and its version is the cluster's: see plan.View.Allows.
 var (
-	Directory  = Format{"data directory", 1, 5}
+	Directory  = Format{"data directory", 1, 6}
 	Segment    = Format{"log segment", 1, 2}
 	Snapshot   = Format{"log snapshot", 1, 1}
 	Checkpoint = Format{"checkpoint", 1, 1}
@@ -37,7 +37,7 @@ var (
 
 // Base is the version of Directory that is written without asking the cluster.
 // Package migrate brings an older directory to it, and programs work together only if they have the same Base.
-const Base Version = 5
+const Base Version = 6
 
 // Knows reports whether this program reads version v.
 func (f Format) Knows(v Version) bool { return f.Oldest <= v && v <= f.Newest }
