@@ -99,6 +99,11 @@ paths:
                   required: true
                   schema:
                     type: string
+                - name: reason
+                  in: query
+                  description: Why, for the audit line. Up to 1,000 bytes.
+                  schema:
+                    type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1529,6 +1534,8 @@ components:
                 abridged:
                     type: boolean
                     description: Set in a long listing, if the rules are left out. Ask for the policy by its version.
+                reason:
+                    type: string
         Problem:
             type: object
             properties:
@@ -1568,6 +1575,9 @@ components:
                 expires_ms:
                     type: string
                     description: Unless zero, the policy is not stored from this time on, by the clock of Settings.now_ms.
+                reason:
+                    type: string
+                    description: Why, in up to 1,000 bytes. It is kept with the policy.
         PutSignalRequest:
             type: object
             properties:

@@ -13,7 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 )
 
-// SetCap holds multipliers down, and needs the admin scope. However often it is
+// SetCap holds multipliers down, and needs the caps scope. However often it is
 // retried, in either region, there is one cap. To retry after it has failed, choose the Id yourself.
 func (c *Client) SetCap(ctx context.Context, request *apiv1.SetCapRequest) (*apiv1.Cap, error) {
 	request = proto.CloneOf(request)
@@ -21,9 +21,25 @@ func (c *Client) SetCap(ctx context.Context, request *apiv1.SetCapRequest) (*api
 	return askPricing(ctx, c, apiv1connect.PricingClient.SetCap, request)
 }
 
-// LiftCap ends a cap for good, and needs the admin scope. It returns the commit time.
-func (c *Client) LiftCap(ctx context.Context, id string) (Millis, error) {
-	lifted, err := askPricing(ctx, c, apiv1connect.PricingClient.LiftCap, &apiv1.LiftCapRequest{Id: id})
+// ChangeOption adds to a change of the caps or the policy.
+type ChangeOption func(*changeOptions)
+
+type changeOptions struct{ reason string }
+
+// WithReason says why a change is made, in up to 1,000 bytes. The reason goes in the audit line, and a policy keeps it.
+func WithReason(reason string) ChangeOption { return func(o *changeOptions) { o.reason = reason } }
+
+func reasonOf(options []ChangeOption) string {
+	var o changeOptions
+	for _, apply := range options {
+		apply(&o)
+	}
+	return o.reason
+}
+
+// LiftCap ends a cap for good, and needs the caps scope. It returns the commit time.
+func (c *Client) LiftCap(ctx context.Context, id string, options ...ChangeOption) (Millis, error) {
+	lifted, err := askPricing(ctx, c, apiv1connect.PricingClient.LiftCap, &apiv1.LiftCapRequest{Id: id, Reason: reasonOf(options)})
 	return Millis(lifted.GetCommitMs()), err
 }
 
@@ -65,13 +81,27 @@ func (c *Client) Policies(ctx context.Context) ([]*apiv1.Policy, error) {
 }
 
 // PutPolicy replaces the rules of the policy that has that version, and needs the
-// admin scope. It fails with Conflict if another has been put since.
-func (c *Client) PutPolicy(ctx context.Context, ifVersion uint64, rules []*apiv1.Rule) (*apiv1.Policy, error) {
+// pricing scope. It fails with Conflict if another has been put since.
+func (c *Client) PutPolicy(ctx context.Context, ifVersion uint64, rules []*apiv1.Rule, options ...ChangeOption) (*apiv1.Policy, error) {
 	id := rand.Uint64() | 1
 	return askExpiring(ctx, c, func(ctx context.Context, n *node, expires int64) (*connect.Response[apiv1.Policy], error) {
-		request := &apiv1.PutPolicyRequest{IfVersion: &ifVersion, Rules: rules, RequestId: id, ExpiresMs: expires}
+		request := &apiv1.PutPolicyRequest{IfVersion: &ifVersion, Rules: rules, RequestId: id, ExpiresMs: expires, Reason: reasonOf(options)}
 		return apiv1connect.NewPricingClient(n.calls, n.url, uncompressed).PutPolicy(ctx, connect.NewRequest(request))
 	})
+}
+
+// RevertPolicy puts the rules of an earlier policy back, under a new version. Version 0 has no rules.
+// It needs the pricing scope, and fails with Conflict if another policy is put meanwhile.
+func (c *Client) RevertPolicy(ctx context.Context, version uint64, options ...ChangeOption) (*apiv1.Policy, error) {
+	current, err := c.Policy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := c.PolicyByVersion(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return c.PutPolicy(ctx, current.Version, earlier.Rules, options...)
 }
 
 // Status returns what one node knows of its region. It has the cluster's settings, which rules fall back on.

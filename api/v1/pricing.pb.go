@@ -372,8 +372,10 @@ func (x *ListCapsResponse) GetTruncated() bool {
 }
 
 type LiftCapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Why, for the audit line. Up to 1,000 bytes.
+	Reason        string `protobuf:"bytes,20,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (*LiftCapRequest) Descriptor() ([]byte, []int) {
 func (x *LiftCapRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *LiftCapRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -592,7 +601,8 @@ type Policy struct {
 	Replaces  []uint64 `protobuf:"varint,6,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	RequestId uint64   `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set in a long listing, if the rules are left out. Ask for the policy by its version.
-	Abridged      *bool `protobuf:"varint,8,opt,name=abridged,proto3,oneof" json:"abridged,omitempty"`
+	Abridged      *bool  `protobuf:"varint,8,opt,name=abridged,proto3,oneof" json:"abridged,omitempty"`
+	Reason        string `protobuf:"bytes,20,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +693,13 @@ func (x *Policy) GetAbridged() bool {
 	return false
 }
 
+func (x *Policy) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type GetPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Left out, it is the one in force. Every version that a kept price names is found.
@@ -736,7 +753,9 @@ type PutPolicyRequest struct {
 	// A random number makes the call safe to repeat. Left out, the node draws one.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Unless zero, the policy is not stored from this time on, by the clock of Settings.now_ms.
-	ExpiresMs     int64 `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	ExpiresMs int64 `protobuf:"varint,4,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// Why, in up to 1,000 bytes. It is kept with the policy.
+	Reason        string `protobuf:"bytes,20,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +816,13 @@ func (x *PutPolicyRequest) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *PutPolicyRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type ListPoliciesRequest struct {
@@ -925,9 +951,10 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x04caps\x18\x01 \x03(\v2\x11.twinsurge.v1.CapR\x04caps\x12!\n" +
 	"\ttruncated\x18\x02 \x01(\bH\x00R\ttruncated\x88\x01\x01B\f\n" +
 	"\n" +
-	"_truncated\" \n" +
+	"_truncated\"8\n" +
 	"\x0eLiftCapRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06reason\x18\x14 \x01(\tR\x06reason\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xc3\x02\n" +
 	"\x04Rule\x12\x14\n" +
@@ -947,7 +974,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\a_targetB\v\n" +
 	"\t_deadbandB\f\n" +
 	"\n" +
-	"_smoothing\"\x80\x02\n" +
+	"_smoothing\"\x98\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +
@@ -957,12 +984,13 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\breplaces\x18\x06 \x03(\x04R\breplaces\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x04R\trequestId\x12\x1f\n" +
-	"\babridged\x18\b \x01(\bH\x00R\babridged\x88\x01\x01B\v\n" +
+	"\babridged\x18\b \x01(\bH\x00R\babridged\x88\x01\x01\x12\x16\n" +
+	"\x06reason\x18\x14 \x01(\tR\x06reasonB\v\n" +
 	"\t_abridged\"=\n" +
 	"\x10GetPolicyRequest\x12\x1d\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"\xad\x01\n" +
+	"\b_version\"\xc5\x01\n" +
 	"\x10PutPolicyRequest\x12\"\n" +
 	"\n" +
 	"if_version\x18\x01 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12(\n" +
@@ -970,7 +998,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x04 \x01(\x03R\texpiresMsB\r\n" +
+	"expires_ms\x18\x04 \x01(\x03R\texpiresMs\x12\x16\n" +
+	"\x06reason\x18\x14 \x01(\tR\x06reasonB\r\n" +
 	"\v_if_version\"\x15\n" +
 	"\x13ListPoliciesRequest\"y\n" +
 	"\x14ListPoliciesResponse\x120\n" +

@@ -32,10 +32,10 @@ region that took it, so set it in each with --region.`,
 	}
 	areas, product, asJSON := areaFlag(cmd), coveredProductFlag(cmd), jsonFlag(cmd)
 	lasts := cmd.Flags().Duration("for", 0, "end it after this long; left out, it holds until it is lifted")
-	reason := cmd.Flags().String("reason", "", "why, for whoever lists the caps")
+	reason := reasonFlag(cmd)
 	connection := connectionFlags(cmd)
 	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		request := &apiv1.SetCapRequest{Reason: *reason, Product: *product}
+		request := &apiv1.SetCapRequest{Reason: string(*reason), Product: *product}
 		if request.Max, err = strconv.ParseFloat(args[0], 64); err != nil {
 			return errors.New("MAX must be a multiplier, such as 1.5")
 		}
@@ -88,9 +88,9 @@ func newCapListCommand() *cobra.Command {
 func newCapLiftCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lift ID", Short: "End a cap, and let prices climb by steps", Args: cobra.ExactArgs(1),
 		Example: "  twinsurge cap lift 5f0c1d7e9a3b2c41 --dir /tmp/surge"}
-	connection := connectionFlags(cmd)
+	connection, reason := connectionFlags(cmd), reasonFlag(cmd)
 	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		if _, err := c.LiftCap(ctx, args[0]); err != nil {
+		if _, err := c.LiftCap(ctx, args[0], client.WithReason(string(*reason))); err != nil {
 			return err
 		}
 		defer connection.warnUnlessCrossed(cmd, change{"", func(ctx context.Context, there *client.Client) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/node"
+	"github.com/twinsurge/twinsurge/internal/platform/audit"
 )
 
 // nodeOptions holds the flags that need parsing into a node.Config.
@@ -52,6 +54,8 @@ Any flag can go in the YAML file given by --config, under the same name; flags w
 				return err
 			}
 			cfg.DroppedLogLines = serverLog.Dropped
+			cfg.Audit = opts.auditTrail(cfg.Name)
+			defer cfg.Audit.Summarize()
 			node.RelaxTimers()
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
@@ -139,11 +143,20 @@ func (o *nodeOptions) logger() (*slog.Logger, error) {
 	if err := level.UnmarshalText([]byte(o.logLevel)); err != nil {
 		return nil, fmt.Errorf("--log-level: %w", err)
 	}
-	switch o.logFormat {
-	case "text":
-		return slog.New(slog.NewTextHandler(serverLog, &slog.HandlerOptions{Level: level})), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(serverLog, &slog.HandlerOptions{Level: level})), nil
+	if o.logFormat != "text" && o.logFormat != "json" {
+		return nil, fmt.Errorf("--log-format must be text or json, not %q", o.logFormat)
 	}
-	return nil, fmt.Errorf("--log-format must be text or json, not %q", o.logFormat)
+	return o.loggerTo(serverLog, level), nil
+}
+
+func (o *nodeOptions) loggerTo(out io.Writer, level slog.Level) *slog.Logger {
+	if o.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(out, &slog.HandlerOptions{Level: level}))
+	}
+	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: level}))
+}
+
+// auditTrail writes its lines whatever --log-level says.
+func (o *nodeOptions) auditTrail(node string) *audit.Trail {
+	return audit.New(serverLog, func(out io.Writer) *slog.Logger { return o.loggerTo(out, slog.LevelInfo).With("node", node) })
 }

@@ -22,7 +22,7 @@ import (
 
 func newPolicyCommand() *cobra.Command {
 	return withSubcommands(&cobra.Command{Use: "policy", Short: "Change the rules that prices are made by, live"},
-		newPolicyShowCommand(), newPolicySetCommand(), newPolicyUnsetCommand(), newPolicyCheckCommand(), newPolicyPutCommand(), newPolicyLogCommand())
+		newPolicyShowCommand(), newPolicySetCommand(), newPolicyUnsetCommand(), newPolicyCheckCommand(), newPolicyPutCommand(), newPolicyRevertCommand(), newPolicyLogCommand())
 }
 
 func newPolicyShowCommand() *cobra.Command {
@@ -128,7 +128,7 @@ func newPolicyUnsetCommand() *cobra.Command {
 
 // editPolicy makes cmd read the rules, edit them, and put them back unless someone else was faster.
 func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule, resolution int, args []string) ([]*apiv1.Rule, error)) *cobra.Command {
-	connection := connectionFlags(cmd)
+	connection, reason := connectionFlags(cmd), reasonFlag(cmd)
 	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		policy, err := c.Policy(ctx)
 		if err != nil {
@@ -137,6 +137,7 @@ func editPolicy(cmd *cobra.Command, asJSON *bool, edit func(rules []*apiv1.Rule,
 		if policy.Rules, err = edit(policy.Rules, c.Resolution(), args); err != nil {
 			return err
 		}
+		policy.Reason = string(*reason)
 		return connection.putPolicy(ctx, cmd, c, policy, *asJSON)
 	})
 }
@@ -152,12 +153,15 @@ If the file has a version, it is refused unless that is still the one in force.`
   echo '{"rules": []}' | twinsurge policy put - --dir /tmp/surge`,
 		Args: cobra.ExactArgs(1),
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON, reason := jsonFlag(cmd), reasonFlag(cmd)
 	connection := connectionFlags(cmd)
 	return connection.withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		policy, versioned, err := readPolicy(cmd, args[0])
 		if err != nil {
 			return err
+		}
+		if *reason != "" || policy.CommitMs != 0 { // a file from 'policy show' has the reason for an earlier change
+			policy.Reason = string(*reason)
 		}
 		if !versioned {
 			current, err := c.Policy(ctx)
@@ -199,10 +203,15 @@ func readPolicy(cmd *cobra.Command, name string) (policy *apiv1.Policy, versione
 }
 
 func (c *connection) putPolicy(ctx context.Context, cmd *cobra.Command, here *client.Client, edited *apiv1.Policy, asJSON bool) error {
-	policy, err := here.PutPolicy(ctx, edited.Version, edited.Rules)
+	policy, err := here.PutPolicy(ctx, edited.Version, edited.Rules, client.WithReason(edited.Reason))
 	if err != nil {
 		return err
 	}
+	return c.reportPolicy(cmd, policy, asJSON)
+}
+
+// reportPolicy prints a policy that has just been put.
+func (c *connection) reportPolicy(cmd *cobra.Command, policy *apiv1.Policy, asJSON bool) error {
 	warnOfHiddenRules(cmd.ErrOrStderr(), policy.Rules)
 	defer c.warnUnlessCrossed(cmd, change{policy.SetIn, func(ctx context.Context, there *client.Client) bool {
 		inForce, err := there.Policy(ctx)
@@ -230,6 +239,9 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 	}
 	if p.Version != 0 {
 		fmt.Fprintf(out, "version %d, put %s, in place of %v\n", p.Version, describeAct(p.CommitMs, p.SetBy, p.SetIn), p.Replaces)
+	}
+	if p.Reason != "" {
+		fmt.Fprintf(out, "reason: %q\n", p.Reason)
 	}
 	if p.GetAbridged() {
 		fmt.Fprintf(out, "for its rules, see 'twinsurge policy show --version %d'\n", p.Version)

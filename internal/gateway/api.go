@@ -23,7 +23,7 @@ var (
 
 // openPort mounts each method of the schema, with the scope that it needs and its priority in an overload.
 func (g *Gateway) openPort() {
-	p := transport.New(transport.Config{Cluster: g.ClusterName, Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Metrics: g.Metrics,
+	p := transport.New(transport.Config{Cluster: g.ClusterName, Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Audit: g.Audit, Metrics: g.Metrics,
 		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, Exposed: g.Exposed,
 		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.peers.IsNode, Subscribers: g.watches.Subscribers})
 
@@ -40,11 +40,11 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, adminMethods.ByName("TakeBack"), security.Admin, admission.Control, plain(g.Admin.TakeBack))
 	transport.Serve(p, adminMethods.ByName("ScanRange"), security.Read, admission.Control, g.scanRange)
 
-	transport.Serve(p, pricingMethods.ByName("SetCap"), security.Admin, admission.Control, plain(g.Pricing.SetCap))
+	transport.Serve(p, pricingMethods.ByName("SetCap"), security.Caps, admission.Control, plain(g.Pricing.SetCap))
 	transport.Serve(p, pricingMethods.ByName("ListCaps"), security.Read, admission.Control, plain(g.Pricing.ListCaps))
-	transport.Serve(p, pricingMethods.ByName("LiftCap"), security.Admin, admission.Control, plain(g.Pricing.LiftCap))
+	transport.Serve(p, pricingMethods.ByName("LiftCap"), security.Caps, admission.Control, plain(g.Pricing.LiftCap))
 	transport.Serve(p, pricingMethods.ByName("GetPolicy"), security.Read, admission.Control, plain(g.Pricing.GetPolicy))
-	transport.Serve(p, pricingMethods.ByName("PutPolicy"), security.Admin, admission.Control, plain(g.Pricing.PutPolicy))
+	transport.Serve(p, pricingMethods.ByName("PutPolicy"), security.Pricing, admission.Control, plain(g.Pricing.PutPolicy))
 	transport.Serve(p, pricingMethods.ByName("ListPolicies"), security.Read, admission.Control, plain(g.Pricing.ListPolicies))
 
 	transport.Serve(p, catalogMethods.ByName("PutSignal"), security.Admin, admission.Control, plain(g.Catalog.PutSignal))

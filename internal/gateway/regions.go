@@ -81,11 +81,11 @@ func (g *Gateway) newTwinProxy() *twinProxy {
 func (p *twinProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	client, err := p.g.port.ClientOf(r)
 	if err != nil {
-		transport.WriteRefusal(w, transport.RefusalOf(err))
+		p.g.port.TurnAway(w, r, transport.RefusalOf(err))
 		return
 	}
 	if refused := p.calls.Take(client, 1); refused != nil {
-		transport.WriteRefusal(w, refused)
+		p.g.port.TurnAway(w, r, refused)
 		return
 	}
 	defer p.calls.Give(client, 1)

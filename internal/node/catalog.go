@@ -95,7 +95,6 @@ func (c declarations) declare(ctx context.Context, d *registerpb.Declaration) (r
 	} else if err != nil {
 		return register.Copy{}, err
 	}
-	c.node.logger.Info("declared", "what", d.String(), "by", request.By)
 	// A node asks the log about a name that it doesn't know. Of all else it hears by its next pull.
 	time.Sleep(timing.Heartbeat)
 	return c.read(ctx)

@@ -14,6 +14,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/cluster/planner"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/audit"
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/settings"
@@ -50,6 +51,8 @@ type Config struct {
 	StopDelay time.Duration
 	// DroppedLogLines counts the lines that the logger has had to drop. It may be nil.
 	DroppedLogLines func() uint64
+	// Audit records changes and refused attempts. If nil, they go to the logger.
+	Audit *audit.Trail
 }
 
 // DefaultConfig lacks only a name, a region, a directory and the addresses of others.

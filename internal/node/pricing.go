@@ -167,15 +167,7 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	if err := p.checkSmoothing(ctx, request.GetPutPolicy()); err != nil {
 		return nil, err
 	}
-	reply, err := p.node.askRegister(request)
-	switch c := reply.GetCap(); {
-	case err != nil:
-	case c != nil:
-		p.node.logger.Info("changed a cap", "id", c.Id, "max", c.Max, "lifted", c.LiftedMs != 0, "reason", c.Reason, "by", request.By)
-	default:
-		p.node.logger.Info("put a policy", "version", reply.Policy.GetVersion(), "by", request.By)
-	}
-	return reply, err
+	return p.node.askRegister(request)
 }
 
 // check asks the log before it calls a product or a signal undeclared.

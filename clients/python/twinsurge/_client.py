@@ -317,7 +317,7 @@ class Client:
         return self._ask(_path(cell, "multiplier", at_ms=at_ms, product=product), wait=_FINAL_WAIT)
 
     def set_cap(self, max, *, areas=None, product="", until_ms=0, reason="", id=None):
-        """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the admin scope.
+        """Holds multipliers at max or below, in some H3 cells or everywhere, and returns the cap. It needs the caps scope.
 
         It covers all products unless it names one, or "default".
         However often it is retried, there is one cap. To retry after an Error, choose the id yourself: 16 hex digits.
@@ -325,9 +325,9 @@ class Client:
         cap = {"max": max, "areas": _areas(areas), "product": product, "until_ms": until_ms, "reason": reason}
         return self._ask("/v1/caps", {**cap, "id": id or secrets.token_hex(8)})
 
-    def lift_cap(self, id):
-        """Ends a cap for good, and returns the commit_ms. It needs the admin scope."""
-        return self._ask(f"/v1/caps/{quote(id, safe='')}", method="DELETE")["commit_ms"]
+    def lift_cap(self, id, *, reason=""):
+        """Ends a cap for good, and returns the commit_ms. It needs the caps scope."""
+        return self._ask(f"/v1/caps/{quote(id, safe='')}{_query(reason=reason)}", method="DELETE")["commit_ms"]
 
     def caps(self, all=False):
         """Lists the caps in force, or with all also those that have ended."""
@@ -349,9 +349,15 @@ class Client:
         """Lists the one in force, and then the earlier ones that the cluster keeps. In a long list some are "abridged"."""
         return self._ask("/v1/policy/versions")["policies"]
 
-    def put_policy(self, if_version, rules):
-        """Replaces the rules, and returns the new policy. It needs the admin scope, and fails with "conflict" if another has been put since."""
-        return self._declare("/v1/policy", {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}, "PUT")
+    def put_policy(self, if_version, rules, *, reason=""):
+        """Replaces the rules, and returns the new policy. It needs the pricing scope, and fails with "conflict" if another has been put since."""
+        request = {"if_version": if_version, "rules": rules, "request_id": secrets.randbits(64)}
+        return self._declare("/v1/policy", {**request, "reason": reason} if reason else request, "PUT")
+
+    def revert_policy(self, version: int, *, reason: str = "") -> dict:
+        """Puts the rules of an earlier policy back, under a new version, as put_policy would. Version 0 has no rules."""
+        current = self.policy()
+        return self.put_policy(current["version"], self.policy_by_version(version)["rules"], reason=reason)
 
     def declare_signal(self, name: str, keep: Iterable[str]) -> dict:
         """Declares a signal that keeps any of "count", "sum", "distinct" and "last". Its events have signal and value in place of kind.

@@ -32,6 +32,7 @@ func (p *Port) Addressed(region event.Region, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
+		p.auditUnserved(r, refused)
 		if r.ProtoMajor == 1 { // simple clients write all of a request before they read
 			io.CopyN(io.Discard, r.Body, maxDiscardBytes)
 		}

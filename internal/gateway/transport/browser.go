@@ -20,7 +20,7 @@ func (p *Port) ForBrowsers(next http.Handler) http.Handler {
 		origin := r.Header.Get("Origin")
 		switch {
 		case p.rebound(r):
-			WriteRefusal(w, refusal.New(refusal.Forbidden, "this node has no certificates, and doesn't answer as %.100q: use its address, or its --advertise name", r.Host))
+			p.TurnAway(w, r, refusal.New(refusal.Forbidden, "this node has no certificates, and doesn't answer as %.100q: use its address, or its --advertise name", r.Host))
 			return
 		case origin == "":
 		case onlyReads(r) && p.mayRead(origin):
@@ -33,7 +33,7 @@ func (p *Port) ForBrowsers(next http.Handler) http.Handler {
 				return
 			}
 		case protection.Check(r) != nil:
-			WriteRefusal(w, refusal.New(refusal.Forbidden, "a page from %.100q may not make this call: make it from a server", origin))
+			p.TurnAway(w, r, refusal.New(refusal.Forbidden, "a page from %.100q may not make this call: make it from a server", origin))
 			return
 		}
 		next.ServeHTTP(w, r)

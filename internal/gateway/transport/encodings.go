@@ -25,7 +25,7 @@ var compressionHeaders = [...]struct{ used, accepted string }{
 
 // uncompressedOnly refuses a compressed request in its own protocol. Connect would
 // refuse it too, but with an empty grpc-encoding, which other gRPC libraries can't parse.
-func uncompressedOnly(next http.Handler) http.Handler {
+func (p *Port) uncompressedOnly(next http.Handler) http.Handler {
 	rpcErrors := connect.NewErrorWriter(connect.WithRequireConnectProtocolHeader())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for _, header := range compressionHeaders {
@@ -34,6 +34,7 @@ func uncompressedOnly(next http.Handler) http.Handler {
 				continue
 			}
 			refused := schema.Invalid("body", "it is compressed with %.20q; turn compression off", name)
+			p.auditUnserved(r, refused)
 			w.Header().Set(header.accepted, "identity")
 			if rpcErrors.IsSupported(r) {
 				err := connect.NewError(connect.CodeUnimplemented, refused)
@@ -67,7 +68,7 @@ func jsonText(body []byte, m proto.Message) ([]byte, error) {
 }
 
 // checkErasure refuses a request that would remove every rule of the policy, if it looks like what a failed step leaves:
-// an empty message, or null for the rules. text is the request's JSON, or nil.
+// an empty message, a reason alone, or null for the rules. text is the request's JSON, or nil.
 // Protobuf leaves an empty list out, in JSON too, so a request that has another field may lack the rules.
 func checkErasure(text []byte, m proto.Message) error {
 	req, isPut := m.(*apiv1.PutPolicyRequest)
@@ -76,7 +77,7 @@ func checkErasure(text []byte, m proto.Message) error {
 	}
 	var given struct{ Rules json.RawMessage }
 	json.Unmarshal(text, &given)
-	if string(given.Rules) == "null" || given.Rules == nil && proto.Size(req) == 0 {
+	if string(given.Rules) == "null" || given.Rules == nil && proto.Equal(req, &apiv1.PutPolicyRequest{Reason: req.Reason}) {
 		return schema.Invalid("rules", `they are missing or null; to remove them all, send {"rules": []}, or in protobuf give if_version or request_id`)
 	}
 	return nil

@@ -38,6 +38,8 @@ func (p *Port) newMeters() meters {
 		}
 		return 1
 	})
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "twinsurge_audit_lines_lost_total", Help: "Changes that have no audit line, because the reader of standard error had stalled for long."},
+		func() float64 { return float64(p.Audit.Lost()) })
 	if p.Credentials != nil {
 		gauge("twinsurge_certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", func() int64 { return p.Credentials.Expiry().Unix() })
 	}

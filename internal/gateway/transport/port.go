@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/platform/audit"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -25,6 +26,7 @@ type Config struct {
 	Grid    func() event.Grid
 	Life    context.Context // its end closes streams and express connections
 	Logger  *slog.Logger
+	Audit   *audit.Trail // if nil, audit lines go to Logger
 	Metrics *prometheus.Registry
 
 	Admission *admission.Controller
@@ -63,12 +65,16 @@ type Port struct {
 	byPattern map[string]runtime.HandlerFunc // what rest leads to, by verb and path
 	framed    map[protoreflect.MethodDescriptor]framedHandler
 	handler   http.Handler
+	changes   changeRoutes
 }
 
 // New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
 func New(c Config) *Port {
 	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{},
 		byPattern: map[string]runtime.HandlerFunc{}}
+	if p.Audit == nil {
+		p.Audit = audit.To(p.Logger)
+	}
 	p.holdings = p.newHoldings()
 	p.meters = p.newMeters()
 	p.rest = runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
@@ -84,7 +90,7 @@ func New(c Config) *Port {
 
 // screened makes the checks that every request must pass, whatever its path.
 func (p *Port) screened(next http.Handler) http.Handler {
-	return p.Addressed(p.Region, p.ForBrowsers(uncompressedOnly(next)))
+	return p.Addressed(p.Region, p.ForBrowsers(p.uncompressedOnly(next)))
 }
 
 // Handler serves the methods, but doesn't account for connections: see Server.

@@ -201,6 +201,18 @@ func (c *Credentials) Authorize(header string, need Scope) (*Grant, error) {
 	return grant, nil
 }
 
+// Bearer returns the grant of a token whose signature Authorize has checked, even if it refused the token.
+// It returns nil for any other header. The result names who was refused, and allows nothing.
+func (c *Credentials) Bearer(header string) *Grant {
+	token, ok := bearerToken(header)
+	if c == nil || !ok {
+		return nil
+	}
+	known, _ := c.signers.Load().known.Load(token)
+	grant, _ := known.(*Grant)
+	return grant
+}
+
 // MustVerify reports whether Authorize would have to check a signature. Anyone can ask for that, and it costs more than a read does.
 func (c *Credentials) MustVerify(header string) bool {
 	token, ok := bearerToken(header)

@@ -17,12 +17,18 @@ import (
 // Scope is a kind of call that a token may allow.
 type Scope string
 
-// The scopes. Admin includes Read, but not Write: an operator's token can't make up events.
+// The scopes. Pricing changes the policy, Caps sets and lifts caps, and each includes Read.
+// Admin includes those three, but not Write: an operator's token can't make up events.
 const (
-	Write Scope = "write"
-	Read  Scope = "read"
-	Admin Scope = "admin"
+	Write   Scope = "write"
+	Read    Scope = "read"
+	Pricing Scope = "pricing"
+	Caps    Scope = "caps"
+	Admin   Scope = "admin"
 )
+
+// Changes reports whether the calls that need a scope change something other than events. Such calls are audited.
+func (s Scope) Changes() bool { return s == Pricing || s == Caps || s == Admin }
 
 // AnyScope is needed for calls that every holder of a token may make.
 const AnyScope Scope = ""
@@ -39,10 +45,10 @@ type Grant struct {
 
 // IssueToken returns a token for holder, and the ID by which it can be revoked.
 func (a *Authority) IssueToken(holder string, scopes []Scope, sourcePrefixes []string, lifetime time.Duration) (token, id string, err error) {
-	unknown := func(s Scope) bool { return s != Write && s != Read && s != Admin }
+	unknown := func(s Scope) bool { return s != Write && s != Read && !s.Changes() }
 	switch {
 	case len(scopes) == 0 || slices.ContainsFunc(scopes, unknown):
-		return "", "", fmt.Errorf("a token's scopes are one or more of write, read and admin, not %q", scopes)
+		return "", "", fmt.Errorf("a token's scopes are one or more of write, read, pricing, caps and admin, not %q", scopes)
 	case strings.Join(sourcePrefixes, "") != "" && !slices.Contains(scopes, Write):
 		return "", "", errors.New("a source prefix confines only writes, and this token can't write")
 	}
@@ -76,7 +82,17 @@ func parseToken(token string, keys []ed25519.PublicKey) (*Grant, error) {
 }
 
 func (g *Grant) allows(need Scope) bool {
-	return need == AnyScope || slices.Contains(g.Scopes, need) || need == Read && slices.Contains(g.Scopes, Admin)
+	return need == AnyScope || slices.ContainsFunc(g.Scopes, func(held Scope) bool { return held.includes(need) })
+}
+
+func (s Scope) includes(other Scope) bool {
+	switch s {
+	case Admin:
+		return other == Read || other.Changes()
+	case Pricing, Caps:
+		return other == Read || other == s
+	}
+	return other == s
 }
 
 // MayWriteAs reports whether the holder may use a source's identities. A nil

@@ -162,7 +162,7 @@ func (r *Register) putPolicy(in *apiv1.PutPolicyRequest, by string, at Stamp) (*
 	// number again after a region has lost entries. The last bit is the region.
 	version := 2*max(uint64(at.Commit), current.Version/2+1) + uint64(at.Region)
 	p := &apiv1.Policy{Version: version, Rules: in.Rules, CommitMs: int64(commitOf(in.Rules, current, at.Commit)), SetBy: by, SetIn: at.Region.String(),
-		Replaces: []uint64{current.Version}, RequestId: in.RequestId}
+		Replaces: []uint64{current.Version}, RequestId: in.RequestId, Reason: in.Reason}
 	for _, lost := range r.Overruled() {
 		p.Replaces = append(p.Replaces, lost.Version)
 	}

@@ -76,7 +76,7 @@ func committedAt(a *pb.Archived) event.Millis {
 }
 
 func packPolicy(p *apiv1.Policy, at event.Millis) *pb.Archived {
-	head := &apiv1.Policy{Version: p.Version, CommitMs: p.CommitMs, SetBy: p.SetBy, SetIn: p.SetIn, Replaces: p.Replaces, RequestId: p.RequestId}
+	head := &apiv1.Policy{Version: p.Version, CommitMs: p.CommitMs, SetBy: p.SetBy, SetIn: p.SetIn, Replaces: p.Replaces, RequestId: p.RequestId, Reason: p.Reason}
 	overhead := 0
 	for _, r := range p.Rules {
 		overhead += parsedRuleBytes + parsedAreaBytes*len(r.GetAreas())

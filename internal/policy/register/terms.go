@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,9 +58,7 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 	switch call := request.GetCall().(type) {
 	case *pb.Request_SetCap:
 		in := call.SetCap
-		if _, err = parseCap(&apiv1.Cap{Id: in.GetId(), Max: in.GetMax(), Areas: in.GetAreas(), Product: in.GetProduct()}, cluster); len(in.GetReason()) > maxReasonBytes {
-			err = fmt.Errorf("reason: it may have %d bytes at most", maxReasonBytes)
-		}
+		_, err = parseCap(&apiv1.Cap{Id: in.GetId(), Max: in.GetMax(), Areas: in.GetAreas(), Product: in.GetProduct()}, cluster)
 	case *pb.Request_LiftCap:
 		_, err = ParseCapID(call.LiftCap.GetId())
 	case *pb.Request_PutPolicy:
@@ -68,6 +67,9 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 		} else {
 			_, err = parseRules(rules, cluster, compile)
 		}
+	}
+	if len(cmp.Or(request.GetSetCap().GetReason(), request.GetLiftCap().GetReason(), request.GetPutPolicy().GetReason())) > maxReasonBytes {
+		err = fmt.Errorf("reason: it may have %d bytes at most", maxReasonBytes)
 	}
 	if err == nil { // a request from the leader's own node has never been marshalled, and its entry must be
 		_, err = proto.Marshal(request)
