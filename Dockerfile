@@ -15,5 +15,5 @@ COPY --from=build --chown=7600:7600 /data /var/lib/twinsurge
 COPY --from=build /skeleton /
 COPY --from=build /twinsurge /twinsurge
 USER 7600:7600
-EXPOSE 7600 7601 7602
+EXPOSE 7600 7601 7602 7603
 ENTRYPOINT ["/twinsurge"]

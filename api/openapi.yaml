@@ -1424,6 +1424,9 @@ components:
                     type: string
                 url:
                     type: string
+                read_url:
+                    type: string
+                    description: Its read port, which serves only reads. Empty while the node is down.
                 domain:
                     type: string
                 up:

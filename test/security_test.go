@@ -358,7 +358,7 @@ func TestSecuredCluster(t *testing.T) {
 }
 
 func TestANodeWithoutCertificatesStaysOnLoopback(t *testing.T) {
-	for _, flag := range []string{"--listen", "--peer-listen", "--etcd-listen"} {
+	for _, flag := range []string{"--listen", "--read-listen", "--peer-listen", "--etcd-listen"} {
 		fails(t, "--insecure", "node", "--name", "a", "--region", east, "--data-dir", t.TempDir(), "--join", "127.0.0.1:1",
 			"--advertise", "localhost", flag, "0.0.0.0:1")
 	}

@@ -585,13 +585,15 @@ func (x *Problem) GetNextStep() string {
 }
 
 type NodeStatus struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Url      string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Domain   string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
-	Up       bool                   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`
-	Draining bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	Roles    []string               `protobuf:"bytes,6,rep,name=roles,proto3" json:"roles,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Its read port, which serves only reads. Empty while the node is down.
+	ReadUrl  string   `protobuf:"bytes,650,opt,name=read_url,json=readUrl,proto3" json:"read_url,omitempty"`
+	Domain   string   `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
+	Up       bool     `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`
+	Draining bool     `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Roles    []string `protobuf:"bytes,6,rep,name=roles,proto3" json:"roles,omitempty"`
 	// User and system time of the process since it started.
 	CpuSeconds    float64 `protobuf:"fixed64,7,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	RssBytes      uint64  `protobuf:"varint,8,opt,name=rss_bytes,json=rssBytes,proto3" json:"rss_bytes,omitempty"`
@@ -675,6 +677,13 @@ func (x *NodeStatus) GetName() string {
 func (x *NodeStatus) GetUrl() string {
 	if x != nil {
 		return x.Url
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetReadUrl() string {
+	if x != nil {
+		return x.ReadUrl
 	}
 	return ""
 }
@@ -3167,11 +3176,12 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
-	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\x96\a\n" +
+	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xb2\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
+	"\bread_url\x18\x8a\x05 \x01(\tR\areadUrl\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x14\n" +

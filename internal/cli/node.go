@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -83,9 +85,10 @@ func nodeFlags(f *pflag.FlagSet, cfg *node.Config, opts *nodeOptions) {
 	})
 
 	f.StringVar(&cfg.Listen, "listen", cfg.Listen, "`address` for clients")
+	f.StringVar(&cfg.ReadListen, "read-listen", "", "`address` that serves only reads (default $"+node.ReadListenVariable+", or the host of --listen with port 7603; a free port if --listen has another than 7600)")
 	f.StringVar(&cfg.PeerListen, "peer-listen", cfg.PeerListen, "`address` for the nodes of both regions")
 	f.StringVar(&cfg.EtcdListen, "etcd-listen", cfg.EtcdListen, "`address` for the embedded etcd's peers")
-	f.StringVar(&cfg.Advertise, "advertise", "", "`host` under which others reach those three")
+	f.StringVar(&cfg.Advertise, "advertise", "", "`host` under which others reach those four")
 	f.StringVar(&cfg.AdvertiseWAN, "advertise-wan", "", "`address` at which the other region reaches the peer port, if it differs")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` in this region")
 	f.StringSliceVar(&cfg.Twin, "twin", nil, "peer `addresses` in the other region")
@@ -127,6 +130,7 @@ func (o *nodeOptions) applyTo(cfg *node.Config, flags *pflag.FlagSet) (err error
 	if cfg.ClusterName, err = clusterName(o.cluster); err != nil {
 		return err
 	}
+	cfg.ReadListen = cmp.Or(cfg.ReadListen, os.Getenv(node.ReadListenVariable))
 	cfg.Insisted = cfg.Cluster.Values()
 	maps.DeleteFunc(cfg.Insisted, func(name, _ string) bool { return !flags.Changed(name) })
 	cfg.Log.TrimSlack = cfg.CheckpointEvery * 4 / 3

@@ -83,6 +83,11 @@ func (g *Gateway) Server() *fastpath.Server { return g.port.Server(g.handler) }
 // Pace returns the listener that such a server should serve.
 func (g *Gateway) Pace(l net.Listener) net.Listener { return g.port.Pace(l) }
 
+// ReadServer returns a server for the read port, and the listener that it should serve in place of l.
+func (g *Gateway) ReadServer(l net.Listener) (*fastpath.Server, net.Listener) {
+	return g.port.ReadServer(g.handler), g.port.LimitReaders(l)
+}
+
 // Caller names who made the request that an Admin or Pricing method is serving.
 func Caller(ctx context.Context) admission.Client { return transport.VisitOf(ctx).Client }
 

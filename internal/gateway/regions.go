@@ -40,7 +40,7 @@ func (g *Gateway) byRegion(api http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	mux.Handle(own+"/", http.StripPrefix(own, api))
-	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.Addressed(g.Region.Twin(), g.port.ForBrowsers(g.newTwinProxy()))))
+	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.Addressed(g.Region.Twin(), g.port.ForBrowsers(g.port.ReadsOnlyAtReadPort(g.newTwinProxy())))))
 	return mux
 }
 

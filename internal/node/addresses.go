@@ -20,6 +20,7 @@ func (c *Config) checkAddresses() error {
 	}{
 		{"--advertise", checkAdvertisedHost, []string{c.advertisedHost()}},
 		{"--listen", c.checkListener, []string{c.Listen}},
+		{"--read-listen", c.checkListener, []string{c.ReadListen}},
 		{"--peer-listen", c.checkListener, []string{c.PeerListen}},
 		{"--etcd-listen", c.checkEtcdListener, []string{c.EtcdListen}},
 		{"--advertise-wan", checkAdvertisedAddress, []string{c.AdvertiseWAN}},
@@ -38,6 +39,29 @@ func (c *Config) checkAddresses() error {
 		}
 	}
 	return nil
+}
+
+// ReadListenVariable names the environment variable that stands in for --read-listen.
+const ReadListenVariable = "TWINSURGE_READ_LISTEN"
+
+// readListen returns the address of the read port. By default it has the client port's host, and port 7603
+// beside 7600. Nodes with other ports may share a machine, so each of those takes any port that is free.
+func (c *Config) readListen() string {
+	if c.ReadListen != "" {
+		return c.ReadListen
+	}
+	host, port, _ := net.SplitHostPort(c.Listen)
+	if port == "7600" {
+		return net.JoinHostPort(host, "7603")
+	}
+	return net.JoinHostPort(host, "0")
+}
+
+// readURL returns where clients reach the read port, given the address that it is bound to.
+func (c *Config) readURL(scheme string, bound net.Addr) string {
+	host, _, _ := net.SplitHostPort(c.readListen())
+	_, port, _ := net.SplitHostPort(bound.String())
+	return scheme + "://" + c.advertised(net.JoinHostPort(host, port))
 }
 
 // advertisedHost returns --advertise, without the brackets that an IPv6 address may have.

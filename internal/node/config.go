@@ -32,6 +32,7 @@ type Config struct {
 	Insisted  settings.Values // the settings that flags have named; the others are the cluster's
 
 	Listen, PeerListen, EtcdListen string
+	ReadListen                     string // see readListen for the default
 	Advertise                      string // the host under which others reach those
 	AdvertiseWAN                   string // where the other region reaches PeerListen, if not there
 
@@ -116,7 +117,7 @@ func (c *Config) loadCredentials() (*security.Credentials, error) {
 	if err != nil || c.Insecure {
 		return credentials, err
 	}
-	listeners := []string{c.Listen, c.PeerListen}
+	listeners := []string{c.Listen, c.readListen(), c.PeerListen}
 	if len(c.EtcdEndpoints) == 0 {
 		listeners = append(listeners, c.EtcdListen)
 	}

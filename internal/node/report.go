@@ -26,6 +26,7 @@ func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.Range
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
 		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
 		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
+	status.ReadUrl = n.readPortURL
 	status.UnreadCredentials = n.credentials.Unread()
 	status.DiskSuspect = n.actors.Scrubs.Suspect()
 	status.SetAside = n.actors.setAsideByRetired()

@@ -31,12 +31,15 @@ const (
 // holdings is what the client port holds.
 type holdings struct {
 	connections        *admission.Connections
+	readers            *admission.Connections // the read port's
 	streams, strangers *admission.Budget
 }
 
 func (p *Port) newHoldings() holdings {
+	evicted := func(c admission.Client) { p.Admission.Refusals.Count(c, "connections", time.Now()) }
 	return holdings{
-		admission.NewConnections(p.maxConnections, func(c admission.Client) { p.Admission.Refusals.Count(c, "connections", time.Now()) }),
+		admission.NewConnections(p.maxConnections, evicted),
+		admission.NewConnections(p.maxReadConnections, evicted),
 		// Twice that of visits, so that a client which takes its answers meets a refusal first.
 		admission.NewBudget("HTTP/2 streams", 2*p.Admission.Memory.Limit()),
 		admission.NewBudget("HTTP/2 streams", maxStrangersBytes),
@@ -44,7 +47,7 @@ func (p *Port) newHoldings() holdings {
 }
 
 // Connections counts those that are open.
-func (p *Port) Connections() int64 { return p.holdings.connections.Len() }
+func (p *Port) Connections() int64 { return p.holdings.connections.Len() + p.holdings.readers.Len() }
 
 // maxConnections leaves half of the descriptors to the logs, which fail without one.
 func (p *Port) maxConnections() int {
@@ -58,6 +61,7 @@ func (p *Port) maxConnections() int {
 // connection is one connection of the client port, as its requests see it.
 type connection struct {
 	net.Conn
+	table      *admission.Connections // its port's
 	address    admission.Client
 	identified atomic.Bool
 	spared     sync.Once // a token has been checked without waiting
@@ -73,22 +77,25 @@ func connectionOf(ctx context.Context) (*connection, bool) {
 	return conn, ok
 }
 
-// accepted runs in the server's accept loop.
-func (h holdings) accepted(ctx context.Context, conn net.Conn) context.Context {
-	h.connections.Add(conn)
-	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, address: admission.Address(conn.RemoteAddr().String()), unread: map[payer]int{}})
+// accepted returns the hook that runs in a server's accept loop.
+func accepted(table *admission.Connections) func(context.Context, net.Conn) context.Context {
+	return func(ctx context.Context, conn net.Conn) context.Context {
+		table.Add(conn)
+		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, table: table, address: admission.Address(conn.RemoteAddr().String()), unread: map[payer]int{}})
+	}
 }
 
 func (h holdings) changed(conn net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		h.connections.Remove(conn)
+		h.readers.Remove(conn)
 	}
 }
 
 // upgradeEnded stands in for changed, as the server says no more of a connection that it has handed over.
 func (h holdings) upgradeEnded(r *http.Request) {
 	if conn, ok := connectionOf(r.Context()); ok {
-		h.connections.Remove(conn.Conn)
+		conn.table.Remove(conn.Conn)
 	}
 }
 
@@ -107,7 +114,7 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 		grant, stranger := p.identify(conn, address, r)
 		client := clientOf(grant, address)
 		if stranger == nil && !conn.identified.Swap(true) {
-			p.holdings.connections.Identify(conn.Conn, client)
+			conn.table.Identify(conn.Conn, client)
 		}
 		if r.ProtoMajor == 1 {
 			if r.ContentLength != 0 { // under TLS, the server times a connection's first body from the handshake

@@ -24,6 +24,6 @@ func (p *Port) mountExpress() {
 			call.Refuse(refusal.New(refusal.Invalid, "there is no method %d", call.Method))
 		}
 	}
-	p.mux.Handle(express.Path, p.guarded(security.AnyScope, p.refuseOldUpgrades(&express.Server{Life: p.Life, Handle: handle, Ended: p.holdings.upgradeEnded,
-		SlowLimit: SlowClientLimit, IdleLimit: IdleClientLimit, MaxDiscard: maxDiscardBytes})))
+	p.mux.Handle(express.Path, p.guarded(security.AnyScope, p.notAtReadPort(p.refuseOldUpgrades(&express.Server{Life: p.Life, Handle: handle, Ended: p.holdings.upgradeEnded,
+		SlowLimit: SlowClientLimit, IdleLimit: IdleClientLimit, MaxDiscard: maxDiscardBytes}))))
 }

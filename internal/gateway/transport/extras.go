@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -64,7 +65,8 @@ func (p *Port) mountExtras(mux *http.ServeMux) {
 
 func (p *Port) guarded(need security.Scope, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := p.authorize(admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), need); err != nil {
+		_, err := p.authorize(admission.Address(r.RemoteAddr), r.Header.Get("Authorization"), need)
+		if err = cmp.Or(err, p.checkPort(r.Context(), need)); err != nil {
 			WriteRefusal(w, RefusalOf(err))
 			return
 		}

@@ -31,6 +31,8 @@ func (p *Port) newMeters() meters {
 		func() float64 { _, _, writes := p.Admission.Limits(); return writes })
 	gauge("twinsurge_connections", "Open connections of the client port.", p.holdings.connections.Len)
 	gauge("twinsurge_connections_limit", "How many there may be. Beyond that, the client with the most loses its oldest.", func() int64 { return int64(p.maxConnections()) })
+	gauge("twinsurge_read_connections", "Open connections of the read port.", p.holdings.readers.Len)
+	gauge("twinsurge_read_connections_limit", "How many there may be. Beyond that, new ones are accepted slowly.", func() int64 { return int64(p.maxReadConnections()) })
 	gauge("twinsurge_watch_subscribers", "Open streams of multipliers.", p.Subscribers)
 	gauge("twinsurge_ready", "1 if /readyz would answer 200.", func() int64 {
 		if p.ready() != nil {

@@ -63,6 +63,7 @@ type Port struct {
 	mux       *http.ServeMux
 	rest      *runtime.ServeMux
 	byPattern map[string]runtime.HandlerFunc // what rest leads to, by verb and path
+	readPaths map[string]bool                // of the calls that read, and are posted
 	framed    map[protoreflect.MethodDescriptor]framedHandler
 	handler   http.Handler
 	changes   changeRoutes
@@ -71,7 +72,7 @@ type Port struct {
 // New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
 func New(c Config) *Port {
 	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{},
-		byPattern: map[string]runtime.HandlerFunc{}}
+		byPattern: map[string]runtime.HandlerFunc{}, readPaths: map[string]bool{}}
 	if p.Audit == nil {
 		p.Audit = audit.To(p.Logger)
 	}

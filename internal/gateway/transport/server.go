@@ -29,6 +29,10 @@ const longestQuiet = timing.Housekeeping
 // Server returns a server for a handler that wraps the Port's own. It speaks HTTP/1.1 and HTTP/2,
 // so that REST and gRPC share the port. If it has a TLSConfig, use ServeTLS.
 func (p *Port) Server(handler http.Handler) *fastpath.Server {
+	return p.server(handler, p.holdings.connections)
+}
+
+func (p *Port) server(handler http.Handler, table *admission.Connections) *fastpath.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -37,7 +41,7 @@ func (p *Port) Server(handler http.Handler) *fastpath.Server {
 		Handler:           p.accounted(handler),
 		TLSConfig:         p.clientTLS(),
 		Protocols:         protocols,
-		ConnContext:       p.holdings.accepted,
+		ConnContext:       accepted(table),
 		ConnState:         p.holdings.changed,
 		ReadHeaderTimeout: IdleClientLimit,
 		ReadTimeout:       SlowClientLimit,

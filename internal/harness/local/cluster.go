@@ -265,6 +265,7 @@ func (c *Cluster) start(members ...*member) error {
 			cmd = exec.Command("taskset", append([]string{"-c", cores}, cmd.Args...)...)
 		}
 		cmd.Env, cmd.SysProcAttr = slices.Concat(os.Environ(), c.layout.environment(), c.config.NodeEnv), dependent()
+		cmd.Env = append(cmd.Env, m.environment())
 		p, err := startProcess(cmd, node.Log)
 		if err != nil {
 			return fmt.Errorf("starting %s: %w", m.Name, err)

@@ -71,6 +71,9 @@ func (l *layout) environment() []string {
 	return []string{node.ClusterVariable + "=" + l.Cluster, "XDG_CONFIG_HOME=" + filepath.Join(l.dir, "config")}
 }
 
+// environment gives a node its read port, for which an earlier release has no flag either.
+func (m *member) environment() string { return node.ReadListenVariable + "=" + m.Ports.read() }
+
 // Name returns the cluster's name, or "" if its directories don't tell. The nodes' flags may give another than the layout does.
 func (r Remote) Name() string {
 	l, err := loadLayout(string(r))

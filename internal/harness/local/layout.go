@@ -113,13 +113,13 @@ func (l *layout) find(name string) (*member, error) {
 
 func (l *layout) describe(m *member) Node {
 	n := Node{
-		Name: m.Name, Region: m.Region.String(), Domain: m.Domain, URL: "http://" + m.Ports.client(),
+		Name: m.Name, Region: m.Region.String(), Domain: m.Domain, URL: "http://" + m.Ports.client(), ReadURL: "http://" + m.Ports.read(),
 		Peer: m.Ports.peer(), WAN: m.Ports.wan(), PID: m.PID, Running: m.process.running(), Retired: m.process.succeeded(),
 		DataDir: filepath.Join(l.dir, "data", m.Name),
 		Log:     filepath.Join(l.dir, "logs", m.Name+".log"),
 	}
 	if m == l.Witness {
-		n.Region, n.WAN, n.DataDir = "", "", ""
+		n.Region, n.ReadURL, n.WAN, n.DataDir = "", "", "", ""
 	} else if l.Faults {
 		n.FaultsFile = filepath.Join(l.dir, "faults", m.Name+".json")
 	}

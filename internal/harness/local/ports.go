@@ -24,7 +24,9 @@ const (
 	// Below the ephemeral ports of Linux and macOS, also where those are set to begin
 	// at 16384, so that no outgoing connection can take a dead node's port.
 	lowestPort, highestPort = 10_000, 16_384
-	blocks                  = (highestPort - lowestPort) / blockSize
+	blocks                  = (highestPort - lowestPort) / (blockSize + 1)
+	// Each block's read port lies after all the blocks, since those of a stored layout have no room for it.
+	firstReadPort = lowestPort + blocks*blockSize
 )
 
 func (b portBlock) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", int(b)+i) }
@@ -33,18 +35,22 @@ func (b portBlock) client() string       { return b.address(1) }
 func (b portBlock) peer() string         { return b.address(2) }
 func (b portBlock) etcd() string         { return b.address(3) }
 
+func (b portBlock) read() string {
+	return fmt.Sprintf("127.0.0.1:%d", firstReadPort+(int(b)-lowestPort)/blockSize)
+}
+
 // claim checks that the block is free, and returns the listener that keeps it.
 func (b portBlock) claim() (net.Listener, error) {
 	wan, err := net.Listen("tcp", b.wan())
 	if err != nil {
 		return nil, err
 	}
-	for i := 1; i < blockSize; i++ {
+	for _, address := range []string{b.client(), b.peer(), b.etcd(), b.read()} {
 		// A trial listener could linger in a child that is being forked, so dial.
-		if conn, err := net.Dial("tcp", b.address(i)); err == nil {
+		if conn, err := net.Dial("tcp", address); err == nil {
 			conn.Close()
 			wan.Close()
-			return nil, fmt.Errorf("%s is in use", b.address(i))
+			return nil, fmt.Errorf("%s is in use", address)
 		}
 	}
 	return wan, nil

@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
+	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+)
+
+// The read port serves the same doors as the client port, but only those that read. It has a listener
+// and a table of connections of its own, so a flood of readers takes none of the senders' connections.
+
+const (
+	// maxReadConnections is the read port's limit, unless the node is short of descriptors or memory.
+	maxReadConnections = 4096
+	// acceptGap spaces new connections while the read port is full. Each closes one of the client that has the most.
+	acceptGap = 5 * time.Millisecond
+)
+
+var errReadPort = refusal.New(refusal.Forbidden, "this is a read port, which serves only reads: make this call at the client port")
+
+func (p *Port) maxReadConnections() int { return min(maxReadConnections, p.maxConnections()/4) }
+
+// ReadServer is Server for the read port. It should serve a listener from LimitReaders.
+func (p *Port) ReadServer(handler http.Handler) *fastpath.Server {
+	return p.server(handler, p.holdings.readers)
+}
+
+// LimitReaders leaves new connections unread, in the kernel's backlog, while the read port is full.
+func (p *Port) LimitReaders(l net.Listener) net.Listener { return readListener{l, p} }
+
+type readListener struct {
+	net.Listener
+	port *Port
+}
+
+func (l readListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || int(l.port.holdings.readers.Len()) < l.port.maxReadConnections() {
+			return conn, err
+		}
+		if !socket.HungUp(conn) {
+			time.Sleep(acceptGap)
+			return conn, nil
+		}
+		conn.Close() // its client has given up, so no other should lose a connection to it
+	}
+}
+
+func (p *Port) onReadPort(ctx context.Context) bool {
+	conn, ok := connectionOf(ctx)
+	return ok && conn.table == p.holdings.readers
+}
+
+func reads(need security.Scope) bool { return need == security.Read || need == security.AnyScope }
+
+// checkPort refuses a call that has come by the read port, and needs more than to read.
+func (p *Port) checkPort(ctx context.Context, need security.Scope) error {
+	if !reads(need) && p.onReadPort(ctx) {
+		return errReadPort
+	}
+	return nil
+}
+
+// notAtReadPort is for upgrades, whose calls no longer know their port. The Go client then calls over HTTP.
+func (p *Port) notAtReadPort(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.onReadPort(r.Context()) {
+			WriteRefusal(w, errReadPort)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ReadsOnlyAtReadPort keeps the read port's rule for requests that are passed on, and so meet no door here.
+func (p *Port) ReadsOnlyAtReadPort(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.onReadPort(r.Context()) && !p.isRead(r) {
+			p.TurnAway(w, r, errReadPort)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (p *Port) isRead(r *http.Request) bool {
+	return p.readPaths[r.URL.Path] || !takesBody(r) && r.Method != http.MethodDelete && !strings.Contains(r.URL.Path, "/debug/")
+}
