@@ -185,6 +185,11 @@ func TestSecuredCluster(t *testing.T) {
 				if status, answer, _ := knock(nil, "http://"+address+"/version", admin, ""); status != 0 && !strings.Contains(answer, "HTTPS server") {
 					t.Errorf("%s answers in plain text: %d %s", address, status, answer)
 				}
+				if strings.HasSuffix(n.ReadURL, address) {
+					status, answer, _ := knock(c.trust, "https://"+address+"/v1/cells/"+cells[0], "", "")
+					must(t, unless(status == http.StatusUnauthorized, "the read port answers without a token: %d %s", status, answer))
+					continue
+				}
 				if strings.HasSuffix(n.URL, address) {
 					continue
 				}
@@ -374,7 +379,7 @@ func TestANodeWithoutCertificatesIsClosedToPagesAndOtherUsers(t *testing.T) {
 		eventually(t, "the node is back", func() error { return get(n.URL+"/v1/routes", new(any)) })
 		must(t, unless(postAsPage(t, n.URL+path) == http.StatusForbidden, "a page may post to %s", path))
 	}
-	eventually(t, "etcd listens too", func() error { return unless(len(listeningPorts(t, c.Node(n.Name).PID)) == 3, "it doesn't") })
+	eventually(t, "etcd listens too", func() error { return unless(len(listeningPorts(t, c.Node(n.Name).PID)) == 4, "it doesn't") })
 	for _, port := range listeningPorts(t, c.Node(n.Name).PID) {
 		must(t, unless(postAsPage(t, fmt.Sprintf("http://127.0.0.1:%d/", port)) == http.StatusForbidden, "a page may post to port %d", port))
 	}

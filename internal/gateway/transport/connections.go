@@ -77,12 +77,19 @@ func connectionOf(ctx context.Context) (*connection, bool) {
 	return conn, ok
 }
 
-// accepted returns the hook that runs in a server's accept loop.
-func accepted(table *admission.Connections) func(context.Context, net.Conn) context.Context {
-	return func(ctx context.Context, conn net.Conn) context.Context {
-		table.Add(conn)
-		return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, table: table, address: admission.Address(conn.RemoteAddr().String()), unread: map[payer]int{}})
-	}
+// accepted runs in the server's accept loop.
+func (h holdings) accepted(ctx context.Context, conn net.Conn) context.Context {
+	return addConnection(ctx, h.connections, conn)
+}
+
+// acceptedReader is accepted for the read port.
+func (h holdings) acceptedReader(ctx context.Context, conn net.Conn) context.Context {
+	return addConnection(ctx, h.readers, conn)
+}
+
+func addConnection(ctx context.Context, table *admission.Connections, conn net.Conn) context.Context {
+	table.Add(conn)
+	return context.WithValue(ctx, connectionKey{}, &connection{Conn: conn, table: table, address: admission.Address(conn.RemoteAddr().String()), unread: map[payer]int{}})
 }
 
 func (h holdings) changed(conn net.Conn, state http.ConnState) {

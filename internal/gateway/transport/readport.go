@@ -29,7 +29,7 @@ func (p *Port) maxReadConnections() int { return min(maxReadConnections, p.maxCo
 
 // ReadServer is Server for the read port. It should serve a listener from LimitReaders.
 func (p *Port) ReadServer(handler http.Handler) *fastpath.Server {
-	return p.server(handler, p.holdings.readers)
+	return p.server(handler, p.holdings.acceptedReader)
 }
 
 // LimitReaders leaves new connections unread, in the kernel's backlog, while the read port is full.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -29,10 +30,10 @@ const longestQuiet = timing.Housekeeping
 // Server returns a server for a handler that wraps the Port's own. It speaks HTTP/1.1 and HTTP/2,
 // so that REST and gRPC share the port. If it has a TLSConfig, use ServeTLS.
 func (p *Port) Server(handler http.Handler) *fastpath.Server {
-	return p.server(handler, p.holdings.connections)
+	return p.server(handler, p.holdings.accepted)
 }
 
-func (p *Port) server(handler http.Handler, table *admission.Connections) *fastpath.Server {
+func (p *Port) server(handler http.Handler, accepted func(context.Context, net.Conn) context.Context) *fastpath.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -41,7 +42,7 @@ func (p *Port) server(handler http.Handler, table *admission.Connections) *fastp
 		Handler:           p.accounted(handler),
 		TLSConfig:         p.clientTLS(),
 		Protocols:         protocols,
-		ConnContext:       accepted(table),
+		ConnContext:       accepted,
 		ConnState:         p.holdings.changed,
 		ReadHeaderTimeout: IdleClientLimit,
 		ReadTimeout:       SlowClientLimit,
