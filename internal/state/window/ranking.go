@@ -10,7 +10,8 @@ import (
 const (
 	leastRanked = 64 // places in a ranking's first table
 	rankedBatch = 64 // actors whose cache misses are taken together
-	rankBits    = 30
+	rankBits    = 21 // enough for a Moment within the longest window
+	maxSets     = 1<<(32-rankBits) - 1
 )
 
 // RecountSpace bounds the memory in which a node counts the actors of past windows. It is shared by the node's ranges.
@@ -20,7 +21,7 @@ type RecountSpace struct {
 	turn  sync.Mutex
 }
 
-// ranking is a hash table of bounded size that keeps each actor's highest rank, in each of up to three sets.
+// ranking is a hash table of bounded size that keeps each actor's highest rank, in each of up to maxSets sets.
 // It takes only the actors of one part of the hashes, and goes through the parts in order.
 type ranking struct {
 	table []ranked // with open addressing, at most three quarters full
@@ -64,8 +65,8 @@ func (t *ranking) end() {
 
 // raise takes effect by the next flush.
 func (t *ranking) raise(set int, actor uint64, rank uint32) {
-	x := spread(actor)
-	hash := (x ^ x>>32) * scatter // a bijection, which no sender can aim at one part
+	x := spread(actor + uint64(set)<<48) // so that an actor who is in many sets doesn't crowd one place
+	hash := (x ^ x>>32) * scatter        // a bijection for each set, which no sender can aim at one part
 	if (hash^t.from)>>(64-t.depth) != 0 {
 		return
 	}

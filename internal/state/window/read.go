@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
@@ -16,23 +17,43 @@ var ErrForgotten = errors.New("the window is older than the history that is kept
 // reading is whole only once finish, which reads the disk, has returned nil.
 // Call it once at most. The reading is as of the call to Read either way.
 func (r *Range) Read(cell event.Cell, end event.Second, into *Reading) (finish func() error) {
+	return r.ReadAll([]event.Cell{cell}, end, []*Reading{into})
+}
+
+// ReadAll is Read for several cells. Past windows cost far less this way, since the cells share each pass over the record.
+func (r *Range) ReadAll(cells []event.Cell, end event.Second, into []*Reading) (finish func() error) {
 	defer runtime.KeepAlive(r)
-	*into = Reading{}
+	for _, reading := range into {
+		*reading = Reading{}
+	}
 	if oldest := r.floor + longest; r.floor > 0 && end < oldest {
 		return func() error { return fmt.Errorf("%w: it ends at %d, before %d", ErrForgotten, end, oldest) }
 	}
 	r.serve()
-	if finish = r.readKey(cell, end, into); r.live.signals.highest > 0 {
-		return r.readSignals(cell, end, into, finish)
+	var unfinished []diskKey
+	var signals []signalsRead
+	for i, cell := range cells {
+		if unfinished = r.readKey(cell, end, into[i], unfinished); r.live.signals.highest > 0 {
+			s := signalsRead{into[i], make([]Reading, r.live.signals.highest), r.live.signals.declared}
+			for n := range s.keys {
+				unfinished = r.readKey(event.KeyOf(cell, event.Signal(n+1)), end, &s.keys[n], unfinished)
+			}
+			signals = append(signals, s)
+		}
 	}
-	return finish
+	if unfinished == nil {
+		packSignals(signals)
+		return nil
+	}
+	return r.beginDiskRead(end, unfinished, signals).finish
 }
 
-// readKey is Read for a cell without its signals, or for the key of one of those.
-func (r *Range) readKey(cell event.Cell, end event.Second, into *Reading) (finish func() error) {
+// readKey reads what memory has of a cell without its signals, or of the key of one of those.
+// It appends the key to unfinished if the rest is on the disk.
+func (r *Range) readKey(cell event.Cell, end event.Second, into *Reading, unfinished []diskKey) []diskKey {
 	slot := r.live.cells.find(cell)
 	if slot == 0 && !r.base.cells.mayHold(cell) {
-		return nil
+		return unfinished
 	}
 	var totals piece.Totals
 	if slot != 0 {
@@ -50,24 +71,36 @@ func (r *Range) readKey(cell event.Cell, end event.Second, into *Reading) (finis
 	}
 	needsBase := slot == 0 || r.live.cells.aside(slot).partial
 	if inMemory && !needsBase {
-		return nil
+		return unfinished
 	}
-	rest := &diskRead{disk: r.disk, cell: cell, slot: slot, end: end, totals: totals, into: into}
-	if needsBase {
-		rest.base = r.base.stored
+	return append(unfinished, diskKey{cell: cell, slot: slot, into: into, totals: totals, needsBase: needsBase, past: !inMemory})
+}
+
+// List returns, through a function that reads the disk, the cells that may have an event in the windows
+// that end at end. They are in order, and each passes the filter.
+func (r *Range) List(end event.Second, wanted func(event.Cell) bool) func() ([]event.Cell, error) {
+	keys, disk := r.Cells(), r.disk
+	var base *stored
+	if end <= r.live.present { // a cell leaves memory once the present windows have nothing of it
+		base = r.base.stored
 	}
-	if !inMemory {
-		r.live.logAll()
-		if slot != 0 && end > r.live.regulars.floor {
-			r.live.logRegularsOf(slot)
+	return func() ([]event.Cell, error) {
+		var cells []event.Cell
+		add := func(key event.Cell) {
+			if cell, _ := event.SplitKey(key); wanted(cell) {
+				cells = append(cells, cell)
+			}
 		}
-		rest.past, rest.pieces, rest.unsaved = true, r.pieces, r.live.unsaved.excerpt()
-		rest.space = r.recounts
-		if r.live.fleet != nil {
-			rest.pingLife = r.live.fleet.life
+		for _, key := range keys {
+			add(key)
 		}
+		older := base.cursor(disk)
+		for older.Next() {
+			add(older.Cell())
+		}
+		slices.Sort(cells)
+		return slices.Compact(cells), older.Err()
 	}
-	return rest.finish
 }
 
 // LimitRecounts gives the range the memory in which to count past windows.
@@ -83,47 +116,4 @@ func countsOf(c *piece.Counts) Counts {
 
 func shardsOf(t *piece.Totals) Shards {
 	return Shards{ByRegion: [2]Counts{countsOf(&t[event.East]), countsOf(&t[event.West])}, Both: countsOf(&t[piece.Both])}
-}
-
-// diskRead is the part of a Read that runs without the lock.
-type diskRead struct {
-	disk Disk
-	cell event.Cell
-	slot Slot
-	end  event.Second
-	into *Reading
-
-	totals piece.Totals // from memory
-	base   *stored      // if it has the rest of them
-
-	past     bool // the windows are to be recounted, from these:
-	pieces   []stored
-	unsaved  excerpt
-	pingLife event.Second
-
-	space *RecountSpace
-}
-
-func (d *diskRead) finish() error {
-	defer d.unsaved.release()
-	if d.base != nil {
-		base := d.base.cursor(d.disk)
-		if base.Find(d.cell) {
-			older := base.Totals()
-			older.Add(&d.totals)
-			d.into.Shards = shardsOf(&older)
-		}
-		if base.Err() != nil {
-			return base.Err()
-		}
-	}
-	if !d.past {
-		return nil
-	}
-	_, signal := event.SplitKey(d.cell)
-	count := &recount{end: d.end, pingLife: d.pingLife, ofSignal: signal != 0}
-	return count.run(d.space, d.into, func() error {
-		count.addLog(d.unsaved.chunks, d.slot)
-		return count.addPieces(d.disk, d.pieces, d.cell)
-	})
 }

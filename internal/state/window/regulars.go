@@ -188,12 +188,12 @@ func (t *regulars) logInterval(log []logEntry, u *regular) []logEntry {
 	return log[:n]
 }
 
-// logRegularsOf makes the unsaved log whole for one cell.
-func (l *live) logRegularsOf(slot Slot) {
+// logRegularsOf makes the unsaved log whole for some cells.
+func (l *live) logRegularsOf(slots slotIndex) {
 	for page := range l.regulars.table.Pages() {
 		all := unsafe.Slice(&page[0][0], len(page)*len(page[0]))
 		for i := range all {
-			if all[i].slot == slot {
+			if slots.find(all[i].slot) >= 0 {
 				l.unsaved.commit(drivers, l.regulars.logInterval(l.unsaved.reserve(drivers, 1), &all[i]))
 			}
 		}

@@ -2,7 +2,6 @@ package window
 
 import (
 	"encoding/binary"
-	"errors"
 	"runtime"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -171,41 +170,28 @@ func (all SignalReadings) All(yield func(SignalReading) bool) {
 	}
 }
 
-// readSignals is the rest of a Read in a range that has signals. finishCell is what the cell's own part has left to do.
-func (r *Range) readSignals(cell event.Cell, end event.Second, into *Reading, finishCell func() error) (finish func() error) {
-	readings, table := make([]Reading, r.live.signals.highest), signalTable{declared: r.live.signals.declared}
-	var unfinished []func() error
-	if finishCell != nil {
-		unfinished = append(unfinished, finishCell)
-	}
-	for i := range readings {
-		if finish := r.readKey(event.KeyOf(cell, event.Signal(i+1)), end, &readings[i]); finish != nil {
-			unfinished = append(unfinished, finish)
-		}
-	}
-	pack := func() {
-		into.last = 0 // the cell's slot may have been a key's
-		for i := range readings {
-			from := &readings[i]
+// signalsRead holds the readings of a cell's signals, each under its own key, until all are whole.
+type signalsRead struct {
+	into     *Reading
+	keys     []Reading // by signal, from 1
+	declared event.Signals
+}
+
+// packSignals moves each cell's signals into its Reading.
+func packSignals(reads []signalsRead) {
+	for _, read := range reads {
+		read.into.last = 0 // the cell's slot may have been a key's
+		table := signalTable{declared: read.declared}
+		for i := range read.keys {
+			from := &read.keys[i]
 			s := SignalReading{Signal: event.Signal(i + 1), Shards: from.Shards.OfSignal()}
 			for w := range s.Windows {
 				s.Windows[w] = from.Windows[w].ofSignal(table.keep(s.Signal), from.last)
 			}
 			if s.Shards != (SignalShards{}) {
-				into.Signals = into.Signals.With(&s)
+				read.into.Signals = read.into.Signals.With(&s)
 			}
 		}
-	}
-	if unfinished == nil {
-		pack()
-		return nil
-	}
-	return func() (err error) {
-		for _, finish := range unfinished { // each of them, since each has borrowed the unsaved log
-			err = errors.Join(err, finish())
-		}
-		pack()
-		return err
 	}
 }
 
