@@ -113,6 +113,53 @@ paths:
                         application/json:
                             schema:
                                 $ref: '#/components/schemas/LiftCapResponse'
+    /v1/cells:
+        get:
+            tags:
+                - Surge
+            description: Lists the cells of an area that have an event in any window, each as GetCell would give it.
+            operationId: Surge_ListCells
+            parameters:
+                - name: area
+                  in: query
+                  description: 'As in ReadAreaRequest. Left out: everywhere.'
+                  schema:
+                    type: array
+                    items:
+                        type: string
+                - name: window_end_ms
+                  in: query
+                  description: As in GetCellRequest. After the first page, give that page's window_end_ms, so that all pages have the same windows.
+                  schema:
+                    type: string
+                - name: min_watermark_ms
+                  in: query
+                  schema:
+                    type: string
+                - name: product
+                  in: query
+                  schema:
+                    type: string
+                - name: after
+                  in: query
+                  description: The last page's next.
+                  schema:
+                    type: string
+                - name: range
+                  in: query
+                  description: Only the cells of this range, from 0. Going through the ranges one by one is the cheapest way to read every cell.
+                  schema:
+                    type: integer
+                    format: uint32
+            responses:
+                default:
+                    $ref: '#/components/responses/Refusal'
+                "200":
+                    description: OK
+                    content:
+                        application/json:
+                            schema:
+                                $ref: '#/components/schemas/ListCellsResponse'
     /v1/cells/{cell}:
         get:
             tags:
@@ -1226,6 +1273,29 @@ components:
                 truncated:
                     type: boolean
                     description: Set if more are kept than a listing holds.
+        ListCellsResponse:
+            type: object
+            properties:
+                cells:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Cell'
+                    description: In order of index.
+                watermark_ms:
+                    type: string
+                    description: The least of all the page's cells, listed or not.
+                partial:
+                    type: boolean
+                next:
+                    type: string
+                    description: Empty on the last page. A page has up to 10,000 cells, and under 4 MiB. An earlier page may have fewer cells, or none.
+                window_end_ms:
+                    type: string
+                gaps:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Gap'
+                    description: As in Cell. They bear on the cells that are left out too.
         ListMultipliersResponse:
             type: object
             properties:

@@ -138,6 +138,21 @@ func TestABacktestOfALiveRunGivesItsWindowsAndSettledPrices(t *testing.T) {
 		}
 	}
 
+	lastEnd := written[len(written)-1].EndMs
+	time.Sleep(time.Until(time.UnixMilli(lastEnd)))
+	c.run("export", in("live.parquet"), "--windows", "5s", "--from", fmt.Sprint(lastEnd-70_000), "--to", fmt.Sprint(lastEnd))
+	exported, err := parquet.ReadFile[windowRow](in("live.parquet"))
+	must(t, err)
+	sortedRows := func(rows []windowRow) (texts []string) {
+		for _, row := range rows {
+			if row.EndMs >= lastEnd-70_000 {
+				texts = append(texts, fmt.Sprint(row))
+			}
+		}
+		return slices.Sorted(slices.Values(texts))
+	}
+	must(t, unless(len(exported) > 0 && slices.Equal(sortedRows(exported), sortedRows(written)), "the export has %d windows, unlike the backtest's", len(exported)))
+
 	var withSignals int
 	for _, w := range written {
 		if w.EndMs == written[len(written)-1].EndMs && w.Seconds == 60 && w.Product == "" {

@@ -2031,6 +2031,182 @@ func (x *ReadMultipliersResponse) GetRefused() []*Refused {
 	return nil
 }
 
+type ListCellsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReadAreaRequest. Left out: everywhere.
+	Area []string `protobuf:"bytes,1,rep,name=area,proto3" json:"area,omitempty"`
+	// As in GetCellRequest. After the first page, give that page's window_end_ms, so that all pages have the same windows.
+	WindowEndMs    int64  `protobuf:"varint,2,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
+	MinWatermarkMs int64  `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
+	Product        string `protobuf:"bytes,4,opt,name=product,proto3" json:"product,omitempty"`
+	// The last page's next.
+	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// Only the cells of this range, from 0. Going through the ranges one by one is the cheapest way to read every cell.
+	Range         *uint32 `protobuf:"varint,6,opt,name=range,proto3,oneof" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCellsRequest) Reset() {
+	*x = ListCellsRequest{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCellsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCellsRequest) ProtoMessage() {}
+
+func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
+func (*ListCellsRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListCellsRequest) GetArea() []string {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *ListCellsRequest) GetWindowEndMs() int64 {
+	if x != nil {
+		return x.WindowEndMs
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetMinWatermarkMs() int64 {
+	if x != nil {
+		return x.MinWatermarkMs
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetProduct() string {
+	if x != nil {
+		return x.Product
+	}
+	return ""
+}
+
+func (x *ListCellsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListCellsRequest) GetRange() uint32 {
+	if x != nil && x.Range != nil {
+		return *x.Range
+	}
+	return 0
+}
+
+type ListCellsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of index.
+	Cells []*Cell `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The least of all the page's cells, listed or not.
+	WatermarkMs int64 `protobuf:"varint,2,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Partial     bool  `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Empty on the last page. A page has up to 10,000 cells, and under 4 MiB. An earlier page may have fewer cells, or none.
+	Next        string `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	WindowEndMs int64  `protobuf:"varint,5,opt,name=window_end_ms,json=windowEndMs,proto3" json:"window_end_ms,omitempty"`
+	// As in Cell. They bear on the cells that are left out too.
+	Gaps          []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCellsResponse) Reset() {
+	*x = ListCellsResponse{}
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCellsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCellsResponse) ProtoMessage() {}
+
+func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
+func (*ListCellsResponse) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListCellsResponse) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ListCellsResponse) GetWatermarkMs() int64 {
+	if x != nil {
+		return x.WatermarkMs
+	}
+	return 0
+}
+
+func (x *ListCellsResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *ListCellsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ListCellsResponse) GetWindowEndMs() int64 {
+	if x != nil {
+		return x.WindowEndMs
+	}
+	return 0
+}
+
+func (x *ListCellsResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type ReadAreaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is an H3 cell of the cluster's resolution or a coarser one, LAT,LNG for one cell, or a circle
@@ -2051,7 +2227,7 @@ type ReadAreaRequest struct {
 
 func (x *ReadAreaRequest) Reset() {
 	*x = ReadAreaRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2239,7 @@ func (x *ReadAreaRequest) String() string {
 func (*ReadAreaRequest) ProtoMessage() {}
 
 func (x *ReadAreaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2252,7 @@ func (x *ReadAreaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAreaRequest.ProtoReflect.Descriptor instead.
 func (*ReadAreaRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadAreaRequest) GetArea() []string {
@@ -2138,7 +2314,7 @@ type ReadAreaResponse struct {
 
 func (x *ReadAreaResponse) Reset() {
 	*x = ReadAreaResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2326,7 @@ func (x *ReadAreaResponse) String() string {
 func (*ReadAreaResponse) ProtoMessage() {}
 
 func (x *ReadAreaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2339,7 @@ func (x *ReadAreaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAreaResponse.ProtoReflect.Descriptor instead.
 func (*ReadAreaResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadAreaResponse) GetMultipliers() []*Multiplier {
@@ -2215,7 +2391,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2403,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2416,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Refused) GetCell() string {
@@ -2324,7 +2500,7 @@ type Multiplier struct {
 
 func (x *Multiplier) Reset() {
 	*x = Multiplier{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2512,7 @@ func (x *Multiplier) String() string {
 func (*Multiplier) ProtoMessage() {}
 
 func (x *Multiplier) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2525,7 @@ func (x *Multiplier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Multiplier.ProtoReflect.Descriptor instead.
 func (*Multiplier) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Multiplier) GetCell() string {
@@ -2517,7 +2693,7 @@ type SendStreamRequest struct {
 
 func (x *SendStreamRequest) Reset() {
 	*x = SendStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2705,7 @@ func (x *SendStreamRequest) String() string {
 func (*SendStreamRequest) ProtoMessage() {}
 
 func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2718,7 @@ func (x *SendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamRequest.ProtoReflect.Descriptor instead.
 func (*SendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SendStreamRequest) GetId() uint64 {
@@ -2573,7 +2749,7 @@ type SendStreamResponse struct {
 
 func (x *SendStreamResponse) Reset() {
 	*x = SendStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2761,7 @@ func (x *SendStreamResponse) String() string {
 func (*SendStreamResponse) ProtoMessage() {}
 
 func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2774,7 @@ func (x *SendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendStreamResponse.ProtoReflect.Descriptor instead.
 func (*SendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{31}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SendStreamResponse) GetId() uint64 {
@@ -2666,7 +2842,7 @@ type ReadStreamRequest struct {
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2854,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[32]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2867,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{32}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadStreamRequest) GetId() uint64 {
@@ -2789,7 +2965,7 @@ type ReadStreamResponse struct {
 
 func (x *ReadStreamResponse) Reset() {
 	*x = ReadStreamResponse{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2977,7 @@ func (x *ReadStreamResponse) String() string {
 func (*ReadStreamResponse) ProtoMessage() {}
 
 func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2990,7 @@ func (x *ReadStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReadStreamResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{33}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadStreamResponse) GetId() uint64 {
@@ -2924,7 +3100,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3112,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[34]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3125,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{34}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Refusal) GetReason() string {
@@ -2991,7 +3167,7 @@ type WatchMultipliersRequest struct {
 
 func (x *WatchMultipliersRequest) Reset() {
 	*x = WatchMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3179,7 @@ func (x *WatchMultipliersRequest) String() string {
 func (*WatchMultipliersRequest) ProtoMessage() {}
 
 func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[35]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3192,7 @@ func (x *WatchMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*WatchMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{35}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchMultipliersRequest) GetZone() string {
@@ -3065,7 +3241,7 @@ type MirrorMultipliersRequest struct {
 
 func (x *MirrorMultipliersRequest) Reset() {
 	*x = MirrorMultipliersRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3253,7 @@ func (x *MirrorMultipliersRequest) String() string {
 func (*MirrorMultipliersRequest) ProtoMessage() {}
 
 func (x *MirrorMultipliersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[36]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3266,7 @@ func (x *MirrorMultipliersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorMultipliersRequest.ProtoReflect.Descriptor instead.
 func (*MirrorMultipliersRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{36}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MirrorMultipliersRequest) GetArea() []string {
@@ -3124,7 +3300,7 @@ type MirrorUpdate struct {
 
 func (x *MirrorUpdate) Reset() {
 	*x = MirrorUpdate{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3312,7 @@ func (x *MirrorUpdate) String() string {
 func (*MirrorUpdate) ProtoMessage() {}
 
 func (x *MirrorUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[37]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3325,7 @@ func (x *MirrorUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorUpdate.ProtoReflect.Descriptor instead.
 func (*MirrorUpdate) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MirrorUpdate) GetArea() []uint64 {
@@ -3197,7 +3373,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3385,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[38]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3398,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{38}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetRoutesRequest) GetFresh() bool {
@@ -3256,7 +3432,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3444,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[39]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3457,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Routes) GetRegions() []*Routes_Region {
@@ -3353,7 +3529,7 @@ type ListBatchesResponse_Stored struct {
 
 func (x *ListBatchesResponse_Stored) Reset() {
 	*x = ListBatchesResponse_Stored{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3541,7 @@ func (x *ListBatchesResponse_Stored) String() string {
 func (*ListBatchesResponse_Stored) ProtoMessage() {}
 
 func (x *ListBatchesResponse_Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[40]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3588,7 @@ type SignalTotals_Part struct {
 
 func (x *SignalTotals_Part) Reset() {
 	*x = SignalTotals_Part{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3600,7 @@ func (x *SignalTotals_Part) String() string {
 func (*SignalTotals_Part) ProtoMessage() {}
 
 func (x *SignalTotals_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[42]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3643,7 @@ type ScanHistoryResponse_Record struct {
 
 func (x *ScanHistoryResponse_Record) Reset() {
 	*x = ScanHistoryResponse_Record{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3655,7 @@ func (x *ScanHistoryResponse_Record) String() string {
 func (*ScanHistoryResponse_Record) ProtoMessage() {}
 
 func (x *ScanHistoryResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[44]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3712,7 @@ type MirrorUpdate_Step struct {
 
 func (x *MirrorUpdate_Step) Reset() {
 	*x = MirrorUpdate_Step{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3724,7 @@ func (x *MirrorUpdate_Step) String() string {
 func (*MirrorUpdate_Step) ProtoMessage() {}
 
 func (x *MirrorUpdate_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[46]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3737,7 @@ func (x *MirrorUpdate_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorUpdate_Step.ProtoReflect.Descriptor instead.
 func (*MirrorUpdate_Step) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{37, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *MirrorUpdate_Step) GetOwnerRegion() string {
@@ -3624,7 +3800,7 @@ type Routes_Node struct {
 
 func (x *Routes_Node) Reset() {
 	*x = Routes_Node{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[47]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3812,7 @@ func (x *Routes_Node) String() string {
 func (*Routes_Node) ProtoMessage() {}
 
 func (x *Routes_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[47]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3825,7 @@ func (x *Routes_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Node.ProtoReflect.Descriptor instead.
 func (*Routes_Node) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 0}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Routes_Node) GetName() string {
@@ -3683,7 +3859,7 @@ type Routes_Choice struct {
 
 func (x *Routes_Choice) Reset() {
 	*x = Routes_Choice{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3871,7 @@ func (x *Routes_Choice) String() string {
 func (*Routes_Choice) ProtoMessage() {}
 
 func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[48]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3884,7 @@ func (x *Routes_Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Choice.ProtoReflect.Descriptor instead.
 func (*Routes_Choice) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 1}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *Routes_Choice) GetNodes() []uint32 {
@@ -3735,7 +3911,7 @@ type Routes_Region struct {
 
 func (x *Routes_Region) Reset() {
 	*x = Routes_Region{}
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3923,7 @@ func (x *Routes_Region) String() string {
 func (*Routes_Region) ProtoMessage() {}
 
 func (x *Routes_Region) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_surge_proto_msgTypes[49]
+	mi := &file_twinsurge_v1_surge_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3936,7 @@ func (x *Routes_Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes_Region.ProtoReflect.Descriptor instead.
 func (*Routes_Region) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{39, 2}
+	return file_twinsurge_v1_surge_proto_rawDescGZIP(), []int{41, 2}
 }
 
 func (x *Routes_Region) GetName() string {
@@ -4011,7 +4187,22 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\bproducts\x18\x05 \x03(\tR\bproducts\"\x86\x01\n" +
 	"\x17ReadMultipliersResponse\x12:\n" +
 	"\vmultipliers\x18\x01 \x03(\v2\x18.twinsurge.v1.MultiplierR\vmultipliers\x12/\n" +
-	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"\xad\x01\n" +
+	"\arefused\x18\x02 \x03(\v2\x15.twinsurge.v1.RefusedR\arefused\"\xc9\x01\n" +
+	"\x10ListCellsRequest\x12\x12\n" +
+	"\x04area\x18\x01 \x03(\tR\x04area\x12\"\n" +
+	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12(\n" +
+	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x18\n" +
+	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\tR\x05after\x12\x19\n" +
+	"\x05range\x18\x06 \x01(\rH\x00R\x05range\x88\x01\x01B\b\n" +
+	"\x06_range\"\xd9\x01\n" +
+	"\x11ListCellsResponse\x12(\n" +
+	"\x05cells\x18\x01 \x03(\v2\x12.twinsurge.v1.CellR\x05cells\x12!\n" +
+	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12\"\n" +
+	"\rwindow_end_ms\x18\x05 \x01(\x03R\vwindowEndMs\x12%\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\xad\x01\n" +
 	"\x0fReadAreaRequest\x12\x12\n" +
 	"\x04area\x18\x01 \x03(\tR\x04area\x12\x19\n" +
 	"\x05above\x18\x02 \x01(\x01H\x00R\x05above\x88\x01\x01\x12\x10\n" +
@@ -4161,13 +4352,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x10DRIVER_AVAILABLE\x10\x01\x12\x0f\n" +
 	"\vDRIVER_BUSY\x10\x02\x12\x10\n" +
 	"\fRIDE_REQUEST\x10\x03\x12\x12\n" +
-	"\x0eTRIP_COMPLETED\x10\x042\xd4\v\n" +
+	"\x0eTRIP_COMPLETED\x10\x042\xb5\f\n" +
 	"\x05Surge\x12T\n" +
 	"\x04Send\x12\x19.twinsurge.v1.SendRequest\x1a\x1a.twinsurge.v1.SendResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/events\x12g\n" +
 	"\vListBatches\x12 .twinsurge.v1.ListBatchesRequest\x1a!.twinsurge.v1.ListBatchesResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/batches\x12U\n" +
 	"\aGetCell\x12\x1c.twinsurge.v1.GetCellRequest\x1a\x12.twinsurge.v1.Cell\"\x18\x82\xd3\xe4\x93\x02\x12\x12\x10/v1/cells/{cell}\x12g\n" +
-	"\tReadCells\x12\x1e.twinsurge.v1.ReadCellsRequest\x1a\x1f.twinsurge.v1.ReadCellsResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/cells:read\x12r\n" +
+	"\tReadCells\x12\x1e.twinsurge.v1.ReadCellsRequest\x1a\x1f.twinsurge.v1.ReadCellsResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/cells:read\x12_\n" +
+	"\tListCells\x12\x1e.twinsurge.v1.ListCellsRequest\x1a\x1f.twinsurge.v1.ListCellsResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/cells\x12r\n" +
 	"\rGetMultiplier\x12\".twinsurge.v1.GetMultiplierRequest\x1a\x18.twinsurge.v1.Multiplier\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/cells/{cell}/multiplier\x12\x7f\n" +
 	"\x0fReadMultipliers\x12$.twinsurge.v1.ReadMultipliersRequest\x1a%.twinsurge.v1.ReadMultipliersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/multipliers:read\x12b\n" +
 	"\bReadArea\x12\x1d.twinsurge.v1.ReadAreaRequest\x1a\x1e.twinsurge.v1.ReadAreaResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/multipliers\x12\x84\x01\n" +
@@ -4195,7 +4387,7 @@ func file_twinsurge_v1_surge_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_v1_surge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_twinsurge_v1_surge_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(Kind)(0),                          // 0: twinsurge.v1.Kind
 	(*Event)(nil),                      // 1: twinsurge.v1.Event
@@ -4224,46 +4416,48 @@ var file_twinsurge_v1_surge_proto_goTypes = []any{
 	(*ScanHistoryResponse)(nil),        // 24: twinsurge.v1.ScanHistoryResponse
 	(*ReadMultipliersRequest)(nil),     // 25: twinsurge.v1.ReadMultipliersRequest
 	(*ReadMultipliersResponse)(nil),    // 26: twinsurge.v1.ReadMultipliersResponse
-	(*ReadAreaRequest)(nil),            // 27: twinsurge.v1.ReadAreaRequest
-	(*ReadAreaResponse)(nil),           // 28: twinsurge.v1.ReadAreaResponse
-	(*Refused)(nil),                    // 29: twinsurge.v1.Refused
-	(*Multiplier)(nil),                 // 30: twinsurge.v1.Multiplier
-	(*SendStreamRequest)(nil),          // 31: twinsurge.v1.SendStreamRequest
-	(*SendStreamResponse)(nil),         // 32: twinsurge.v1.SendStreamResponse
-	(*ReadStreamRequest)(nil),          // 33: twinsurge.v1.ReadStreamRequest
-	(*ReadStreamResponse)(nil),         // 34: twinsurge.v1.ReadStreamResponse
-	(*Refusal)(nil),                    // 35: twinsurge.v1.Refusal
-	(*WatchMultipliersRequest)(nil),    // 36: twinsurge.v1.WatchMultipliersRequest
-	(*MirrorMultipliersRequest)(nil),   // 37: twinsurge.v1.MirrorMultipliersRequest
-	(*MirrorUpdate)(nil),               // 38: twinsurge.v1.MirrorUpdate
-	(*GetRoutesRequest)(nil),           // 39: twinsurge.v1.GetRoutesRequest
-	(*Routes)(nil),                     // 40: twinsurge.v1.Routes
-	(*ListBatchesResponse_Stored)(nil), // 41: twinsurge.v1.ListBatchesResponse.Stored
-	nil,                                // 42: twinsurge.v1.Window.SignalsEntry
-	(*SignalTotals_Part)(nil),          // 43: twinsurge.v1.SignalTotals.Part
-	nil,                                // 44: twinsurge.v1.Cell.SignalTotalsEntry
-	(*ScanHistoryResponse_Record)(nil), // 45: twinsurge.v1.ScanHistoryResponse.Record
-	nil,                                // 46: twinsurge.v1.Multiplier.InputsEntry
-	(*MirrorUpdate_Step)(nil),          // 47: twinsurge.v1.MirrorUpdate.Step
-	(*Routes_Node)(nil),                // 48: twinsurge.v1.Routes.Node
-	(*Routes_Choice)(nil),              // 49: twinsurge.v1.Routes.Choice
-	(*Routes_Region)(nil),              // 50: twinsurge.v1.Routes.Region
-	(*Signal)(nil),                     // 51: twinsurge.v1.Signal
+	(*ListCellsRequest)(nil),           // 27: twinsurge.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),          // 28: twinsurge.v1.ListCellsResponse
+	(*ReadAreaRequest)(nil),            // 29: twinsurge.v1.ReadAreaRequest
+	(*ReadAreaResponse)(nil),           // 30: twinsurge.v1.ReadAreaResponse
+	(*Refused)(nil),                    // 31: twinsurge.v1.Refused
+	(*Multiplier)(nil),                 // 32: twinsurge.v1.Multiplier
+	(*SendStreamRequest)(nil),          // 33: twinsurge.v1.SendStreamRequest
+	(*SendStreamResponse)(nil),         // 34: twinsurge.v1.SendStreamResponse
+	(*ReadStreamRequest)(nil),          // 35: twinsurge.v1.ReadStreamRequest
+	(*ReadStreamResponse)(nil),         // 36: twinsurge.v1.ReadStreamResponse
+	(*Refusal)(nil),                    // 37: twinsurge.v1.Refusal
+	(*WatchMultipliersRequest)(nil),    // 38: twinsurge.v1.WatchMultipliersRequest
+	(*MirrorMultipliersRequest)(nil),   // 39: twinsurge.v1.MirrorMultipliersRequest
+	(*MirrorUpdate)(nil),               // 40: twinsurge.v1.MirrorUpdate
+	(*GetRoutesRequest)(nil),           // 41: twinsurge.v1.GetRoutesRequest
+	(*Routes)(nil),                     // 42: twinsurge.v1.Routes
+	(*ListBatchesResponse_Stored)(nil), // 43: twinsurge.v1.ListBatchesResponse.Stored
+	nil,                                // 44: twinsurge.v1.Window.SignalsEntry
+	(*SignalTotals_Part)(nil),          // 45: twinsurge.v1.SignalTotals.Part
+	nil,                                // 46: twinsurge.v1.Cell.SignalTotalsEntry
+	(*ScanHistoryResponse_Record)(nil), // 47: twinsurge.v1.ScanHistoryResponse.Record
+	nil,                                // 48: twinsurge.v1.Multiplier.InputsEntry
+	(*MirrorUpdate_Step)(nil),          // 49: twinsurge.v1.MirrorUpdate.Step
+	(*Routes_Node)(nil),                // 50: twinsurge.v1.Routes.Node
+	(*Routes_Choice)(nil),              // 51: twinsurge.v1.Routes.Choice
+	(*Routes_Region)(nil),              // 52: twinsurge.v1.Routes.Region
+	(*Signal)(nil),                     // 53: twinsurge.v1.Signal
 }
 var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	0,  // 0: twinsurge.v1.Event.kind:type_name -> twinsurge.v1.Kind
 	1,  // 1: twinsurge.v1.Batch.events:type_name -> twinsurge.v1.Event
 	2,  // 2: twinsurge.v1.SendRequest.batches:type_name -> twinsurge.v1.Batch
 	5,  // 3: twinsurge.v1.SendResponse.by_batch:type_name -> twinsurge.v1.ByBatch
-	41, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
+	43, // 4: twinsurge.v1.ListBatchesResponse.batches:type_name -> twinsurge.v1.ListBatchesResponse.Stored
 	15, // 5: twinsurge.v1.ListBatchesResponse.watermarks:type_name -> twinsurge.v1.Watermarks
 	19, // 6: twinsurge.v1.ReadCellsResponse.cells:type_name -> twinsurge.v1.Cell
 	11, // 7: twinsurge.v1.Window.counts:type_name -> twinsurge.v1.Counts
-	42, // 8: twinsurge.v1.Window.signals:type_name -> twinsurge.v1.Window.SignalsEntry
-	43, // 9: twinsurge.v1.SignalTotals.totals:type_name -> twinsurge.v1.SignalTotals.Part
-	43, // 10: twinsurge.v1.SignalTotals.east:type_name -> twinsurge.v1.SignalTotals.Part
-	43, // 11: twinsurge.v1.SignalTotals.west:type_name -> twinsurge.v1.SignalTotals.Part
-	43, // 12: twinsurge.v1.SignalTotals.both:type_name -> twinsurge.v1.SignalTotals.Part
+	44, // 8: twinsurge.v1.Window.signals:type_name -> twinsurge.v1.Window.SignalsEntry
+	45, // 9: twinsurge.v1.SignalTotals.totals:type_name -> twinsurge.v1.SignalTotals.Part
+	45, // 10: twinsurge.v1.SignalTotals.east:type_name -> twinsurge.v1.SignalTotals.Part
+	45, // 11: twinsurge.v1.SignalTotals.west:type_name -> twinsurge.v1.SignalTotals.Part
+	45, // 12: twinsurge.v1.SignalTotals.both:type_name -> twinsurge.v1.SignalTotals.Part
 	11, // 13: twinsurge.v1.Shards.east:type_name -> twinsurge.v1.Counts
 	11, // 14: twinsurge.v1.Shards.west:type_name -> twinsurge.v1.Counts
 	11, // 15: twinsurge.v1.Shards.both:type_name -> twinsurge.v1.Counts
@@ -4273,73 +4467,77 @@ var file_twinsurge_v1_surge_proto_depIdxs = []int32{
 	18, // 19: twinsurge.v1.Cell.shards:type_name -> twinsurge.v1.Shards
 	16, // 20: twinsurge.v1.Cell.lives:type_name -> twinsurge.v1.Lives
 	17, // 21: twinsurge.v1.Cell.gaps:type_name -> twinsurge.v1.Gap
-	44, // 22: twinsurge.v1.Cell.signal_totals:type_name -> twinsurge.v1.Cell.SignalTotalsEntry
-	30, // 23: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
+	46, // 22: twinsurge.v1.Cell.signal_totals:type_name -> twinsurge.v1.Cell.SignalTotalsEntry
+	32, // 23: twinsurge.v1.ListMultipliersResponse.publications:type_name -> twinsurge.v1.Multiplier
 	17, // 24: twinsurge.v1.ListMultipliersResponse.gaps:type_name -> twinsurge.v1.Gap
-	45, // 25: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
+	47, // 25: twinsurge.v1.ScanHistoryResponse.records:type_name -> twinsurge.v1.ScanHistoryResponse.Record
 	16, // 26: twinsurge.v1.ScanHistoryResponse.lives:type_name -> twinsurge.v1.Lives
 	17, // 27: twinsurge.v1.ScanHistoryResponse.gaps:type_name -> twinsurge.v1.Gap
-	30, // 28: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	29, // 29: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
-	30, // 30: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
-	29, // 31: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
-	46, // 32: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
-	17, // 33: twinsurge.v1.Multiplier.gap:type_name -> twinsurge.v1.Gap
-	3,  // 34: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
-	35, // 35: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	4,  // 36: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
-	8,  // 37: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
-	9,  // 38: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
-	20, // 39: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
-	25, // 40: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
-	35, // 41: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
-	19, // 42: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
-	10, // 43: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
-	30, // 44: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
-	26, // 45: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
-	47, // 46: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
-	50, // 47: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
-	51, // 48: twinsurge.v1.Routes.signals:type_name -> twinsurge.v1.Signal
-	13, // 49: twinsurge.v1.Window.SignalsEntry.value:type_name -> twinsurge.v1.SignalWindow
-	14, // 50: twinsurge.v1.Cell.SignalTotalsEntry.value:type_name -> twinsurge.v1.SignalTotals
-	30, // 51: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
-	48, // 52: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
-	49, // 53: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
-	49, // 54: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
-	49, // 55: twinsurge.v1.Routes.Region.added_shards:type_name -> twinsurge.v1.Routes.Choice
-	3,  // 56: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
-	6,  // 57: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
-	8,  // 58: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
-	9,  // 59: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
-	20, // 60: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
-	25, // 61: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
-	27, // 62: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
-	21, // 63: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
-	23, // 64: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
-	31, // 65: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
-	33, // 66: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
-	36, // 67: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
-	37, // 68: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
-	39, // 69: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
-	4,  // 70: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
-	7,  // 71: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
-	19, // 72: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
-	10, // 73: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
-	30, // 74: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
-	26, // 75: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
-	28, // 76: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
-	22, // 77: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
-	24, // 78: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
-	32, // 79: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
-	34, // 80: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
-	30, // 81: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
-	38, // 82: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
-	40, // 83: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
-	70, // [70:84] is the sub-list for method output_type
-	56, // [56:70] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	32, // 28: twinsurge.v1.ReadMultipliersResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	31, // 29: twinsurge.v1.ReadMultipliersResponse.refused:type_name -> twinsurge.v1.Refused
+	19, // 30: twinsurge.v1.ListCellsResponse.cells:type_name -> twinsurge.v1.Cell
+	17, // 31: twinsurge.v1.ListCellsResponse.gaps:type_name -> twinsurge.v1.Gap
+	32, // 32: twinsurge.v1.ReadAreaResponse.multipliers:type_name -> twinsurge.v1.Multiplier
+	31, // 33: twinsurge.v1.ReadAreaResponse.refused:type_name -> twinsurge.v1.Refused
+	48, // 34: twinsurge.v1.Multiplier.inputs:type_name -> twinsurge.v1.Multiplier.InputsEntry
+	17, // 35: twinsurge.v1.Multiplier.gap:type_name -> twinsurge.v1.Gap
+	3,  // 36: twinsurge.v1.SendStreamRequest.send:type_name -> twinsurge.v1.SendRequest
+	37, // 37: twinsurge.v1.SendStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	4,  // 38: twinsurge.v1.SendStreamResponse.ack:type_name -> twinsurge.v1.SendResponse
+	8,  // 39: twinsurge.v1.ReadStreamRequest.cell:type_name -> twinsurge.v1.GetCellRequest
+	9,  // 40: twinsurge.v1.ReadStreamRequest.cells:type_name -> twinsurge.v1.ReadCellsRequest
+	20, // 41: twinsurge.v1.ReadStreamRequest.multiplier:type_name -> twinsurge.v1.GetMultiplierRequest
+	25, // 42: twinsurge.v1.ReadStreamRequest.multipliers:type_name -> twinsurge.v1.ReadMultipliersRequest
+	37, // 43: twinsurge.v1.ReadStreamResponse.refusal:type_name -> twinsurge.v1.Refusal
+	19, // 44: twinsurge.v1.ReadStreamResponse.cell:type_name -> twinsurge.v1.Cell
+	10, // 45: twinsurge.v1.ReadStreamResponse.cells:type_name -> twinsurge.v1.ReadCellsResponse
+	32, // 46: twinsurge.v1.ReadStreamResponse.multiplier:type_name -> twinsurge.v1.Multiplier
+	26, // 47: twinsurge.v1.ReadStreamResponse.multipliers:type_name -> twinsurge.v1.ReadMultipliersResponse
+	49, // 48: twinsurge.v1.MirrorUpdate.steps:type_name -> twinsurge.v1.MirrorUpdate.Step
+	52, // 49: twinsurge.v1.Routes.regions:type_name -> twinsurge.v1.Routes.Region
+	53, // 50: twinsurge.v1.Routes.signals:type_name -> twinsurge.v1.Signal
+	13, // 51: twinsurge.v1.Window.SignalsEntry.value:type_name -> twinsurge.v1.SignalWindow
+	14, // 52: twinsurge.v1.Cell.SignalTotalsEntry.value:type_name -> twinsurge.v1.SignalTotals
+	32, // 53: twinsurge.v1.ScanHistoryResponse.Record.multiplier:type_name -> twinsurge.v1.Multiplier
+	50, // 54: twinsurge.v1.Routes.Region.nodes:type_name -> twinsurge.v1.Routes.Node
+	51, // 55: twinsurge.v1.Routes.Region.shards:type_name -> twinsurge.v1.Routes.Choice
+	51, // 56: twinsurge.v1.Routes.Region.ranges:type_name -> twinsurge.v1.Routes.Choice
+	51, // 57: twinsurge.v1.Routes.Region.added_shards:type_name -> twinsurge.v1.Routes.Choice
+	3,  // 58: twinsurge.v1.Surge.Send:input_type -> twinsurge.v1.SendRequest
+	6,  // 59: twinsurge.v1.Surge.ListBatches:input_type -> twinsurge.v1.ListBatchesRequest
+	8,  // 60: twinsurge.v1.Surge.GetCell:input_type -> twinsurge.v1.GetCellRequest
+	9,  // 61: twinsurge.v1.Surge.ReadCells:input_type -> twinsurge.v1.ReadCellsRequest
+	27, // 62: twinsurge.v1.Surge.ListCells:input_type -> twinsurge.v1.ListCellsRequest
+	20, // 63: twinsurge.v1.Surge.GetMultiplier:input_type -> twinsurge.v1.GetMultiplierRequest
+	25, // 64: twinsurge.v1.Surge.ReadMultipliers:input_type -> twinsurge.v1.ReadMultipliersRequest
+	29, // 65: twinsurge.v1.Surge.ReadArea:input_type -> twinsurge.v1.ReadAreaRequest
+	21, // 66: twinsurge.v1.Surge.ListMultipliers:input_type -> twinsurge.v1.ListMultipliersRequest
+	23, // 67: twinsurge.v1.Surge.ScanHistory:input_type -> twinsurge.v1.ScanHistoryRequest
+	33, // 68: twinsurge.v1.Surge.SendStream:input_type -> twinsurge.v1.SendStreamRequest
+	35, // 69: twinsurge.v1.Surge.ReadStream:input_type -> twinsurge.v1.ReadStreamRequest
+	38, // 70: twinsurge.v1.Surge.WatchMultipliers:input_type -> twinsurge.v1.WatchMultipliersRequest
+	39, // 71: twinsurge.v1.Surge.MirrorMultipliers:input_type -> twinsurge.v1.MirrorMultipliersRequest
+	41, // 72: twinsurge.v1.Surge.GetRoutes:input_type -> twinsurge.v1.GetRoutesRequest
+	4,  // 73: twinsurge.v1.Surge.Send:output_type -> twinsurge.v1.SendResponse
+	7,  // 74: twinsurge.v1.Surge.ListBatches:output_type -> twinsurge.v1.ListBatchesResponse
+	19, // 75: twinsurge.v1.Surge.GetCell:output_type -> twinsurge.v1.Cell
+	10, // 76: twinsurge.v1.Surge.ReadCells:output_type -> twinsurge.v1.ReadCellsResponse
+	28, // 77: twinsurge.v1.Surge.ListCells:output_type -> twinsurge.v1.ListCellsResponse
+	32, // 78: twinsurge.v1.Surge.GetMultiplier:output_type -> twinsurge.v1.Multiplier
+	26, // 79: twinsurge.v1.Surge.ReadMultipliers:output_type -> twinsurge.v1.ReadMultipliersResponse
+	30, // 80: twinsurge.v1.Surge.ReadArea:output_type -> twinsurge.v1.ReadAreaResponse
+	22, // 81: twinsurge.v1.Surge.ListMultipliers:output_type -> twinsurge.v1.ListMultipliersResponse
+	24, // 82: twinsurge.v1.Surge.ScanHistory:output_type -> twinsurge.v1.ScanHistoryResponse
+	34, // 83: twinsurge.v1.Surge.SendStream:output_type -> twinsurge.v1.SendStreamResponse
+	36, // 84: twinsurge.v1.Surge.ReadStream:output_type -> twinsurge.v1.ReadStreamResponse
+	32, // 85: twinsurge.v1.Surge.WatchMultipliers:output_type -> twinsurge.v1.Multiplier
+	40, // 86: twinsurge.v1.Surge.MirrorMultipliers:output_type -> twinsurge.v1.MirrorUpdate
+	42, // 87: twinsurge.v1.Surge.GetRoutes:output_type -> twinsurge.v1.Routes
+	73, // [73:88] is the sub-list for method output_type
+	58, // [58:73] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_surge_proto_init() }
@@ -4356,18 +4554,19 @@ func file_twinsurge_v1_surge_proto_init() {
 	file_twinsurge_v1_surge_proto_msgTypes[18].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[26].OneofWrappers = []any{}
 	file_twinsurge_v1_surge_proto_msgTypes[28].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[29].OneofWrappers = []any{}
-	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[30].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[31].OneofWrappers = []any{}
+	file_twinsurge_v1_surge_proto_msgTypes[33].OneofWrappers = []any{
 		(*SendStreamResponse_Refusal)(nil),
 		(*SendStreamResponse_Ack)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[32].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[34].OneofWrappers = []any{
 		(*ReadStreamRequest_Cell)(nil),
 		(*ReadStreamRequest_Cells)(nil),
 		(*ReadStreamRequest_Multiplier)(nil),
 		(*ReadStreamRequest_Multipliers)(nil),
 	}
-	file_twinsurge_v1_surge_proto_msgTypes[33].OneofWrappers = []any{
+	file_twinsurge_v1_surge_proto_msgTypes[35].OneofWrappers = []any{
 		(*ReadStreamResponse_Refusal)(nil),
 		(*ReadStreamResponse_Cell)(nil),
 		(*ReadStreamResponse_Cells)(nil),
@@ -4380,7 +4579,7 @@ func file_twinsurge_v1_surge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_surge_proto_rawDesc), len(file_twinsurge_v1_surge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -169,6 +169,8 @@ class ClusterTest(unittest.TestCase):
         while (read := west.multiplier(centre))["multiplier"] != 1.5:
             time.sleep(0.1)
         self.assertEqual([(m["cell"], m["multiplier"]) for m in west.read_area([circle, quiet], top=1, above=1.4)["multipliers"]], [(cell, 1.5)])
+        listed = west.area_cells([circle, quiet])
+        self.assertEqual([(c["cell"], c["windows"][0]["riders"], c["window_end_ms"]) for c in listed["cells"]], [(cell, 50, listed["window_end_ms"])])
         mirror, lenient = west.mirror(circle), west.mirror(circle, allow_partial=True)
         mirrored = until(mirror, 1.5)
         same = mirrored.keys() - {"watermark_ms", "partial"}

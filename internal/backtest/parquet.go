@@ -5,6 +5,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/twinsurge/twinsurge/internal/connector/export"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
@@ -41,36 +42,20 @@ func (b *Backtest) WritePrices(out io.Writer) io.Closer {
 	return writer
 }
 
-// windowRow is one of a cell's windows, under the API's names.
-type windowRow struct {
-	Cell            string `parquet:"cell,dict"`
-	Product         string `parquet:"product,dict"`
-	WindowEndMs     int64  `parquet:"window_end_ms,delta"`
-	Seconds         int32  `parquet:"seconds,dict"`
-	DriverAvailable uint64 `parquet:"driver_available"`
-	DriverBusy      uint64 `parquet:"driver_busy"`
-	RideRequest     uint64 `parquet:"ride_request"`
-	TripCompleted   uint64 `parquet:"trip_completed"`
-	FareCents       uint64 `parquet:"fare_cents"`
-	Drivers         uint64 `parquet:"drivers"`
-	Riders          uint64 `parquet:"riders"`
-	FreeDrivers     uint64 `parquet:"free_drivers"`
-
-	Signals map[string]int64 `parquet:"signals"`
-}
-
 // WriteWindows is WritePrices for OnWindows.
 func (b *Backtest) WriteWindows(out io.Writer) io.Closer {
-	writer := parquet.NewGenericWriter[windowRow](out, parquetOptions...)
-	var rows []windowRow
+	writer := parquet.NewGenericWriter[export.WindowRow](out, parquetOptions...)
+	var rows []export.WindowRow
 	b.OnWindows = func(readings []Reading) error {
 		rows = rows[:0]
 		for i := range readings {
 			r := &readings[i]
 			cell, product := r.Cell.For(0).String(), b.Cluster.Products.Name(r.Cell.Product())
 			for n, w := range r.Windows {
-				rows = append(rows, windowRow{cell, product, int64(r.End), int32(window.Lengths[n]), w.ByKind[event.DriverAvailable], w.ByKind[event.DriverBusy],
-					w.ByKind[event.RideRequest], w.ByKind[event.TripCompleted], w.FareCents, w.Drivers, w.Riders, r.FreeDrivers, b.signalsIn(r, n)})
+				rows = append(rows, export.WindowRow{Cell: cell, Product: product, WindowEndMs: int64(r.End), Seconds: int32(window.Lengths[n]),
+					DriverAvailable: w.ByKind[event.DriverAvailable], DriverBusy: w.ByKind[event.DriverBusy], RideRequest: w.ByKind[event.RideRequest],
+					TripCompleted: w.ByKind[event.TripCompleted], FareCents: w.FareCents, Drivers: w.Drivers, Riders: w.Riders,
+					FreeDrivers: r.FreeDrivers, Signals: b.signalsIn(r, n)})
 			}
 		}
 		_, err := writer.Write(rows)

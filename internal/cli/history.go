@@ -119,19 +119,24 @@ func describeInputs(inputs map[string]float64) string {
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export FILE",
-		Short: "Write the history of prices as Parquet",
+		Short: "Write the history of prices, or every cell's windows, as Parquet",
 		Long: `Writes the publications of every cell and product to FILE, one row each, with the API's names for columns.
 ` + timeHelp + `
 It fails, though it leaves the file, if part of the span has expired or has yet to cross the link.
 A declared gap in the span is named on stderr.
-It refuses a span that has not ended.`,
+It refuses a span that has not ended.
+
+With --windows it writes the windows of every cell that has an event in one, at each multiple of that interval in the span,
+in the columns of 'backtest --windows'. Without --from it writes only the latest. Windows are kept for the cluster's --history.`,
 		Example: `  twinsurge export prices.parquet --from 30m --dir /tmp/surge
+  twinsurge export windows.parquet --windows 1m --from 10m --dir /tmp/surge
   duckdb -c "select cell, max(multiplier) from 'prices.parquet' group by cell"`,
 		Args: cobra.ExactArgs(1),
 	}
 	connection, region := connectionFlags(cmd), regionFlag(cmd, "region", "ask only this region")
 	from, to := timeFlag(cmd, "from", "the start; left out, all that is kept"), timeFlag(cmd, "to", "the end; left out, now")
 	place := cmd.Flags().String("zone", "", "only the zone of this cell or LAT,LNG")
+	every := cmd.Flags().Duration("windows", 0, "write the windows that end this far apart, such as 1m, in place of prices")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		now := client.Millis(time.Now().UnixMilli())
 		if *to > now {
@@ -144,6 +149,9 @@ It refuses a span that has not ended.`,
 		defer e.Cluster.Close()
 		if e.Zone, err = parseZone(*place, e.Cluster.Resolution()); err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("windows") {
+			return exportWindows(cmd, args[0], e, *every)
 		}
 		summary := outputBeside(cmd, args[0])
 		var done export.Progress
@@ -184,7 +192,7 @@ func exportProgress(cmd *cobra.Command) func(export.Progress) {
 	return func(p export.Progress) {
 		if time.Since(last) >= time.Second {
 			last = time.Now()
-			report(fmt.Sprintf("%d of %d ranges, %s publications", p.RangesDone, p.Ranges, humanize.Comma(p.Rows)))
+			report(fmt.Sprintf("%d of %d ranges, %s rows", p.RangesDone, p.Ranges, humanize.Comma(p.Rows)))
 		}
 	}
 }

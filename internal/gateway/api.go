@@ -58,6 +58,7 @@ func (g *Gateway) openPort() {
 	transport.Serve(p, surgeMethods.ByName("ListBatches"), security.Write, admission.Write, declared(g, g.listBatches)) // connectors' events wait for it
 	transport.Serve(p, surgeMethods.ByName("ListMultipliers"), security.Read, admission.Read, declared(g, g.listMultipliers))
 	transport.Serve(p, surgeMethods.ByName("ScanHistory"), security.Read, admission.Read, g.scanHistory)
+	transport.Serve(p, surgeMethods.ByName("ListCells"), security.Read, admission.Read, declared(g, g.listCells))
 	transport.Serve(p, surgeMethods.ByName("ReadArea"), security.Read, admission.Read, declared(g, g.readArea))
 	transport.Serve(p, surgeMethods.ByName("GetRoutes"), security.AnyScope, admission.Control, g.getRoutes)
 	transport.Serve(p, surgeMethods.ByName("Send"), security.Write, admission.Write, declared(g, g.send))

@@ -33,6 +33,10 @@ type Log interface {
 type State interface {
 	// Read returns the cell's windows ending at end.
 	Read(cell event.Cell, end event.Second, into *replica.Reading) error
+	// ReadAll is Read for several cells of one range. Past windows cost far less this way.
+	ReadAll(r event.Range, cells []event.Cell, end event.Second) ([]replica.Reading, error)
+	// List returns the wanted cells of a range that may have an event in the windows ending at end.
+	List(r event.Range, end event.Second, wanted func(event.Cell) bool) (replica.Listing, error)
 	// Runs reports whether this node counts a range's events. A passive standby doesn't.
 	Runs(r event.Range) bool
 	// Await returns once the range's least watermark has reached min, or ctx ends.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -111,16 +110,16 @@ func TestASlowWritersBodiesDoNotStopAnothers(t *testing.T) {
 	}
 }
 
-// crowdedPast is a state in which testCell's past takes long to recount.
+// crowdedPast is a state in which each range's past takes long to recount, unless only one cell is asked for.
 type crowdedPast struct{ State }
 
 const recountTime = 100 * time.Millisecond
 
-func (s crowdedPast) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
-	if cell == testCell && end < testNow.Second() {
+func (s crowdedPast) ReadAll(id event.Range, cells []event.Cell, end event.Second) ([]replica.Reading, error) {
+	if len(cells) > 1 {
 		time.Sleep(recountTime)
 	}
-	return s.State.Read(cell, end, into)
+	return s.State.ReadAll(id, cells, end)
 }
 
 func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
@@ -129,7 +128,11 @@ func TestOneClientsPastReadsDoNotHoldUpAnothers(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				n := newWorld(t, func(c *Config) { c.State, c.Admission = crowdedPast{c.State}, admission.New(4, 256<<20) }).nodes[0][at]
 				end := (testNow.Second() - 10).Millis()
-				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(slices.Repeat([]string{testCell.String()}, schema.MaxCells), `","`), end)
+				var many []string
+				for _, cell := range cellsAround(schema.MaxCells) {
+					many = append(many, cell.String())
+				}
+				body := fmt.Sprintf(`{"cells":["%s"],"window_end_ms":%d}`, strings.Join(many, `","`), end)
 				defer time.Sleep(recountPatience + time.Second) // until what was forwarded has given up
 				defer crowd(t, 40, func(ctx context.Context, _ int) { n.from(ctx, greedy, "/v1/cells:read", strings.NewReader(body)) })()
 				for range 10 {

@@ -293,6 +293,38 @@ func (n *node) Read(cell event.Cell, end event.Second, into *replica.Reading) er
 	return nil
 }
 
+func (n *node) ReadAll(_ event.Range, cells []event.Cell, end event.Second) ([]replica.Reading, error) {
+	return readEach(n, cells, end)
+}
+
+func readEach(s State, cells []event.Cell, end event.Second) ([]replica.Reading, error) {
+	readings := make([]replica.Reading, len(cells))
+	for i, cell := range cells {
+		if err := s.Read(cell, end, &readings[i]); err != nil {
+			return nil, err
+		}
+	}
+	return readings, nil
+}
+
+// List takes the cells that have a quote for those with events.
+func (n *node) List(id event.Range, end event.Second, wanted func(event.Cell) bool) (l replica.Listing, err error) {
+	var r replica.Reading
+	if err := n.Read(testCell, end, &r); err != nil {
+		return l, err
+	}
+	n.world.set(func() {
+		for cell := range n.world.quotes {
+			if n.world.cluster.RangeOf(cell) == id && wanted(cell) {
+				l.Cells = append(l.Cells, cell)
+			}
+		}
+	})
+	slices.Sort(l.Cells)
+	l.Watermarks, l.Gaps = r.Watermarks, r.Gaps
+	return l, nil
+}
+
 func (n *node) Runs(event.Range) bool { return true }
 
 func (n *node) Await(ctx context.Context, _ event.Range, min event.Millis) {

@@ -54,12 +54,19 @@ func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := transport.VisitOf(ctx).Hold(len(cells) * (bytesPerCell + len(g.grid().Signals)*bytesPerSignal)); err != nil {
+	if err := g.holdCells(ctx, len(cells)); err != nil {
 		return nil, err
 	}
 	answers, err := g.answerCells(ctx, cells, req.WindowEndMs, req.MinWatermarkMs)
 	return &apiv1.ReadCellsResponse{Cells: answers}, err
 }
+
+// holdCells charges a request for the memory of so many cells' answers.
+func (g *Gateway) holdCells(ctx context.Context, cells int) error {
+	return transport.VisitOf(ctx).Hold(cells * (bytesPerCell + len(g.grid().Signals)*bytesPerSignal))
+}
+
+var errNegativeWatermark = schema.Invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
 
 func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, minWatermarkMs int64) ([]*apiv1.Cell, error) {
 	end, err := g.windowEnd(event.Millis(endMs))
@@ -67,7 +74,7 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 		return nil, err
 	}
 	if minWatermarkMs < 0 {
-		return nil, schema.Invalid("min_watermark_ms", "give a time in Unix milliseconds, such as an ack's commit_ms")
+		return nil, errNegativeWatermark
 	}
 	start := time.Now()
 	readings, err := g.read(ctx, cells, end, event.Millis(minWatermarkMs))
@@ -304,14 +311,10 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 		}
 		cancel()
 	}
-	queue, past := g.Admission.CPU, slices.ContainsFunc(queries, func(q forward.Query) bool { return g.isPast(q.End) })
-	if past {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, recountPatience)
-		defer cancel()
-		queue, priority = g.Admission.Background, admission.Read
+	if slices.ContainsFunc(queries, func(q forward.Query) bool { return g.isPast(q.End) }) {
+		return g.recountHere(ctx, client, queries)
 	}
-	permit, refused := queue.Join(client, priority)
+	permit, refused := g.Admission.CPU.Join(client, priority)
 	if refused != nil {
 		return slices.Repeat([]forward.Reading{{Refused: refused}}, len(queries))
 	}
@@ -321,10 +324,6 @@ func (g *Gateway) readHere(ctx context.Context, client admission.Client, priorit
 		if ctx.Err() != nil {
 			readings[i].Refused = errNoReplica
 			continue
-		}
-		if past && i > 0 { // a thousand crowded cells would keep the slot for minutes
-			permit.End()
-			permit = queue.Resume(client)
 		}
 		readings[i].Refused = transport.RefusalOf(g.State.Read(q.Cell, q.End, &readings[i].Reading))
 	}

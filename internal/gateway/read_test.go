@@ -86,6 +86,10 @@ type crowdedState struct {
 	reads *atomic.Int32
 }
 
+func (s crowdedState) ReadAll(_ event.Range, cells []event.Cell, end event.Second) ([]replica.Reading, error) {
+	return readEach(s, cells, end)
+}
+
 func (s crowdedState) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
 	err := s.State.Read(cell, end, into)
 	if err == nil {

@@ -41,6 +41,8 @@ const (
 	SurgeGetCellProcedure = "/twinsurge.v1.Surge/GetCell"
 	// SurgeReadCellsProcedure is the fully-qualified name of the Surge's ReadCells RPC.
 	SurgeReadCellsProcedure = "/twinsurge.v1.Surge/ReadCells"
+	// SurgeListCellsProcedure is the fully-qualified name of the Surge's ListCells RPC.
+	SurgeListCellsProcedure = "/twinsurge.v1.Surge/ListCells"
 	// SurgeGetMultiplierProcedure is the fully-qualified name of the Surge's GetMultiplier RPC.
 	SurgeGetMultiplierProcedure = "/twinsurge.v1.Surge/GetMultiplier"
 	// SurgeReadMultipliersProcedure is the fully-qualified name of the Surge's ReadMultipliers RPC.
@@ -71,6 +73,8 @@ type SurgeClient interface {
 	ListBatches(context.Context, *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error)
 	GetCell(context.Context, *connect.Request[v1.GetCellRequest]) (*connect.Response[v1.Cell], error)
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
+	// Lists the cells of an area that have an event in any window, each as GetCell would give it.
+	ListCells(context.Context, *connect.Request[v1.ListCellsRequest]) (*connect.Response[v1.ListCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
 	// Lists the cells of an area that are priced above 1.0, or the highest of them.
@@ -126,6 +130,12 @@ func NewSurgeClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+SurgeReadCellsProcedure,
 			connect.WithSchema(surgeMethods.ByName("ReadCells")),
+			connect.WithClientOptions(opts...),
+		),
+		listCells: connect.NewClient[v1.ListCellsRequest, v1.ListCellsResponse](
+			httpClient,
+			baseURL+SurgeListCellsProcedure,
+			connect.WithSchema(surgeMethods.ByName("ListCells")),
 			connect.WithClientOptions(opts...),
 		),
 		getMultiplier: connect.NewClient[v1.GetMultiplierRequest, v1.Multiplier](
@@ -197,6 +207,7 @@ type surgeClient struct {
 	listBatches       *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
 	getCell           *connect.Client[v1.GetCellRequest, v1.Cell]
 	readCells         *connect.Client[v1.ReadCellsRequest, v1.ReadCellsResponse]
+	listCells         *connect.Client[v1.ListCellsRequest, v1.ListCellsResponse]
 	getMultiplier     *connect.Client[v1.GetMultiplierRequest, v1.Multiplier]
 	readMultipliers   *connect.Client[v1.ReadMultipliersRequest, v1.ReadMultipliersResponse]
 	readArea          *connect.Client[v1.ReadAreaRequest, v1.ReadAreaResponse]
@@ -227,6 +238,11 @@ func (c *surgeClient) GetCell(ctx context.Context, req *connect.Request[v1.GetCe
 // ReadCells calls twinsurge.v1.Surge.ReadCells.
 func (c *surgeClient) ReadCells(ctx context.Context, req *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error) {
 	return c.readCells.CallUnary(ctx, req)
+}
+
+// ListCells calls twinsurge.v1.Surge.ListCells.
+func (c *surgeClient) ListCells(ctx context.Context, req *connect.Request[v1.ListCellsRequest]) (*connect.Response[v1.ListCellsResponse], error) {
+	return c.listCells.CallUnary(ctx, req)
 }
 
 // GetMultiplier calls twinsurge.v1.Surge.GetMultiplier.
@@ -287,6 +303,8 @@ type SurgeHandler interface {
 	ListBatches(context.Context, *connect.Request[v1.ListBatchesRequest]) (*connect.Response[v1.ListBatchesResponse], error)
 	GetCell(context.Context, *connect.Request[v1.GetCellRequest]) (*connect.Response[v1.Cell], error)
 	ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error)
+	// Lists the cells of an area that have an event in any window, each as GetCell would give it.
+	ListCells(context.Context, *connect.Request[v1.ListCellsRequest]) (*connect.Response[v1.ListCellsResponse], error)
 	GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error)
 	ReadMultipliers(context.Context, *connect.Request[v1.ReadMultipliersRequest]) (*connect.Response[v1.ReadMultipliersResponse], error)
 	// Lists the cells of an area that are priced above 1.0, or the highest of them.
@@ -338,6 +356,12 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 		SurgeReadCellsProcedure,
 		svc.ReadCells,
 		connect.WithSchema(surgeMethods.ByName("ReadCells")),
+		connect.WithHandlerOptions(opts...),
+	)
+	surgeListCellsHandler := connect.NewUnaryHandler(
+		SurgeListCellsProcedure,
+		svc.ListCells,
+		connect.WithSchema(surgeMethods.ByName("ListCells")),
 		connect.WithHandlerOptions(opts...),
 	)
 	surgeGetMultiplierHandler := connect.NewUnaryHandler(
@@ -410,6 +434,8 @@ func NewSurgeHandler(svc SurgeHandler, opts ...connect.HandlerOption) (string, h
 			surgeGetCellHandler.ServeHTTP(w, r)
 		case SurgeReadCellsProcedure:
 			surgeReadCellsHandler.ServeHTTP(w, r)
+		case SurgeListCellsProcedure:
+			surgeListCellsHandler.ServeHTTP(w, r)
 		case SurgeGetMultiplierProcedure:
 			surgeGetMultiplierHandler.ServeHTTP(w, r)
 		case SurgeReadMultipliersProcedure:
@@ -453,6 +479,10 @@ func (UnimplementedSurgeHandler) GetCell(context.Context, *connect.Request[v1.Ge
 
 func (UnimplementedSurgeHandler) ReadCells(context.Context, *connect.Request[v1.ReadCellsRequest]) (*connect.Response[v1.ReadCellsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ReadCells is not implemented"))
+}
+
+func (UnimplementedSurgeHandler) ListCells(context.Context, *connect.Request[v1.ListCellsRequest]) (*connect.Response[v1.ListCellsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.v1.Surge.ListCells is not implemented"))
 }
 
 func (UnimplementedSurgeHandler) GetMultiplier(context.Context, *connect.Request[v1.GetMultiplierRequest]) (*connect.Response[v1.Multiplier], error) {

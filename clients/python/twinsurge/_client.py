@@ -163,6 +163,27 @@ class Client:
         _mark_aged(readings, began)
         return readings
 
+    def area_cells(self, area: Any = None, *, window_end_ms: int = 0, min_watermark_ms: int = 0, product: str = "") -> dict:
+        """Reads the windows of each of an area's "cells" that has an event in any window.
+
+        It reads every page, and all cells have one window_end_ms.
+        """
+        began = time.monotonic()
+        query = {"area": _areas(area), "window_end_ms": window_end_ms, "min_watermark_ms": min_watermark_ms, "product": product}
+        pages: list[dict] = []
+        while not pages or pages[-1]["next"]:
+            pages.append(self._ask("/v1/cells" + _query(**query), wait=_RECOUNT_WAIT, began=began))
+            query |= {"window_end_ms": pages[-1]["window_end_ms"], "after": pages[-1]["next"]}
+        gaps = {tuple(gap.items()): gap for page in pages for gap in page["gaps"]}
+        answer = pages[-1] | {
+            "cells": [cell for page in pages for cell in page["cells"]],
+            "watermark_ms": min(page["watermark_ms"] for page in pages),
+            "partial": any(page["partial"] for page in pages),
+            "gaps": list(gaps.values()),
+        }
+        _mark_aged([answer, *answer["cells"]], began)
+        return answer
+
     def multiplier(self, cell, *, product=""):
         """Reads a multiplier, never with a lower (epoch, version) than this client has returned.
 

@@ -1,4 +1,4 @@
-// Package export writes the history of prices as Parquet. It uses only the public API.
+// Package export writes the history of prices, or the cells' windows, as Parquet. It uses only the public API.
 package export
 
 import (
@@ -20,6 +20,7 @@ const (
 	rangesAtOnce = 4
 	rowsPerGroup = 1 << 20
 	pageTimeout  = time.Minute
+	rangeTimeout = 2 * time.Minute // for one end of the windows
 	// With the default lease, a publication is committed within this time of its published_ms. An older node doesn't say.
 	commitMs = 4000
 	// A watermark that is this old isn't waited for.

@@ -668,6 +668,153 @@ func (x *Quotes) GetOverloaded() bool {
 }
 
 // See board.Query.
+type ListCellsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ranges  []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Area    []uint64               `protobuf:"fixed64,2,rep,packed,name=area,proto3" json:"area,omitempty"`
+	Product uint32                 `protobuf:"varint,3,opt,name=product,proto3" json:"product,omitempty"`
+	After   uint64                 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	// The windows' end, in Unix seconds.
+	End            int64 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	MinWatermarkMs int64 `protobuf:"varint,6,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
+	// Who is reading: an admission.Client.
+	Client        string `protobuf:"bytes,7,opt,name=client,proto3" json:"client,omitempty"`
+	DeclaredMs    int64  `protobuf:"varint,8,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCellsRequest) Reset() {
+	*x = ListCellsRequest{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCellsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCellsRequest) ProtoMessage() {}
+
+func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
+func (*ListCellsRequest) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListCellsRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ListCellsRequest) GetArea() []uint64 {
+	if x != nil {
+		return x.Area
+	}
+	return nil
+}
+
+func (x *ListCellsRequest) GetProduct() uint32 {
+	if x != nil {
+		return x.Product
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetMinWatermarkMs() int64 {
+	if x != nil {
+		return x.MinWatermarkMs
+	}
+	return 0
+}
+
+func (x *ListCellsRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *ListCellsRequest) GetDeclaredMs() int64 {
+	if x != nil {
+		return x.DeclaredMs
+	}
+	return 0
+}
+
+// For each range that was asked about, the cells that may have an event in a window.
+type Listings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listings      []*Listings_Listing    `protobuf:"bytes,1,rep,name=listings,proto3" json:"listings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listings) Reset() {
+	*x = Listings{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listings) ProtoMessage() {}
+
+func (x *Listings) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listings.ProtoReflect.Descriptor instead.
+func (*Listings) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Listings) GetListings() []*Listings_Listing {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
+}
+
 type SurveyRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Ranges      []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
@@ -686,7 +833,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +845,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[11]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +858,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SurveyRequest) GetRanges() []uint32 {
@@ -789,7 +936,7 @@ type Surveys struct {
 
 func (x *Surveys) Reset() {
 	*x = Surveys{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +948,7 @@ func (x *Surveys) String() string {
 func (*Surveys) ProtoMessage() {}
 
 func (x *Surveys) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[12]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +961,7 @@ func (x *Surveys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveys.ProtoReflect.Descriptor instead.
 func (*Surveys) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Surveys) GetSurveys() []*Surveys_Survey {
@@ -852,7 +999,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1011,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[13]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1024,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRequest) GetRanges() []uint32 {
@@ -953,7 +1100,7 @@ type Snapshots struct {
 
 func (x *Snapshots) Reset() {
 	*x = Snapshots{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1112,7 @@ func (x *Snapshots) String() string {
 func (*Snapshots) ProtoMessage() {}
 
 func (x *Snapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[14]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1125,7 @@ func (x *Snapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshots.ProtoReflect.Descriptor instead.
 func (*Snapshots) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshots) GetSnapshots() []*Snapshots_Snapshot {
@@ -999,7 +1146,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1158,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[15]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1171,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProgressRequest) GetRanges() []uint32 {
@@ -1051,7 +1198,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1210,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[16]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1223,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProgressResponse) GetRanges() []*ProgressResponse_Progress {
@@ -1104,7 +1251,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1263,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[17]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1276,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TailRequest) GetShard() uint32 {
@@ -1185,7 +1332,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1344,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[18]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1357,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Branch) GetIncarnation() uint64 {
@@ -1248,7 +1395,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1407,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[19]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1420,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TailResponse) GetThrough() int64 {
@@ -1335,7 +1482,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1494,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[20]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1507,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecallRequest) GetQuestion() isRecallRequest_Question {
@@ -1440,7 +1587,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1599,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[21]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1612,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecallResponse) GetRefusal() *Refusal {
@@ -1514,7 +1661,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1673,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[22]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1686,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListBatchesRequest) GetQuestion() *v1.ListBatchesRequest {
@@ -1566,7 +1713,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1725,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[23]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1738,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBatchesResponse) GetRefusal() *Refusal {
@@ -1622,7 +1769,7 @@ type AppendRequest_Span struct {
 
 func (x *AppendRequest_Span) Reset() {
 	*x = AppendRequest_Span{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1781,7 @@ func (x *AppendRequest_Span) String() string {
 func (*AppendRequest_Span) ProtoMessage() {}
 
 func (x *AppendRequest_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[24]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1846,7 @@ type AppendRequest_Part struct {
 
 func (x *AppendRequest_Part) Reset() {
 	*x = AppendRequest_Part{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1858,7 @@ func (x *AppendRequest_Part) String() string {
 func (*AppendRequest_Part) ProtoMessage() {}
 
 func (x *AppendRequest_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[25]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1908,7 @@ type AppendResponse_Receipt struct {
 
 func (x *AppendResponse_Receipt) Reset() {
 	*x = AppendResponse_Receipt{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1920,7 @@ func (x *AppendResponse_Receipt) String() string {
 func (*AppendResponse_Receipt) ProtoMessage() {}
 
 func (x *AppendResponse_Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[26]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,6 +1971,83 @@ func (x *AppendResponse_Receipt) GetDuplicatesBySpan() []uint32 {
 	return nil
 }
 
+type Listings_Listing struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Cells   []uint64               `protobuf:"fixed64,2,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// Unless it is zero, the cells above this one were left out.
+	Last          uint64         `protobuf:"fixed64,3,opt,name=last,proto3" json:"last,omitempty"`
+	Watermarks    *v1.Watermarks `protobuf:"bytes,4,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Gaps          []*v1.Gap      `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listings_Listing) Reset() {
+	*x = Listings_Listing{}
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listings_Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listings_Listing) ProtoMessage() {}
+
+func (x *Listings_Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listings_Listing.ProtoReflect.Descriptor instead.
+func (*Listings_Listing) Descriptor() ([]byte, []int) {
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Listings_Listing) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Listings_Listing) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Listings_Listing) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Listings_Listing) GetWatermarks() *v1.Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *Listings_Listing) GetGaps() []*v1.Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type Surveys_Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1839,7 +2063,7 @@ type Surveys_Survey struct {
 
 func (x *Surveys_Survey) Reset() {
 	*x = Surveys_Survey{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2075,7 @@ func (x *Surveys_Survey) String() string {
 func (*Surveys_Survey) ProtoMessage() {}
 
 func (x *Surveys_Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[30]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2088,7 @@ func (x *Surveys_Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveys_Survey.ProtoReflect.Descriptor instead.
 func (*Surveys_Survey) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{12, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Surveys_Survey) GetRefusal() *Refusal {
@@ -1928,7 +2152,7 @@ type Snapshots_Snapshot struct {
 
 func (x *Snapshots_Snapshot) Reset() {
 	*x = Snapshots_Snapshot{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2164,7 @@ func (x *Snapshots_Snapshot) String() string {
 func (*Snapshots_Snapshot) ProtoMessage() {}
 
 func (x *Snapshots_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[31]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2177,7 @@ func (x *Snapshots_Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshots_Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshots_Snapshot) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{14, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Snapshots_Snapshot) GetRefusal() *Refusal {
@@ -1997,7 +2221,7 @@ type ProgressResponse_Progress struct {
 
 func (x *ProgressResponse_Progress) Reset() {
 	*x = ProgressResponse_Progress{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2233,7 @@ func (x *ProgressResponse_Progress) String() string {
 func (*ProgressResponse_Progress) ProtoMessage() {}
 
 func (x *ProgressResponse_Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[32]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2246,7 @@ func (x *ProgressResponse_Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse_Progress.ProtoReflect.Descriptor instead.
 func (*ProgressResponse_Progress) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ProgressResponse_Progress) GetRefusal() *Refusal {
@@ -2076,7 +2300,7 @@ type ProgressResponse_Warrant struct {
 
 func (x *ProgressResponse_Warrant) Reset() {
 	*x = ProgressResponse_Warrant{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2312,7 @@ func (x *ProgressResponse_Warrant) String() string {
 func (*ProgressResponse_Warrant) ProtoMessage() {}
 
 func (x *ProgressResponse_Warrant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[33]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2325,7 @@ func (x *ProgressResponse_Warrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse_Warrant.ProtoReflect.Descriptor instead.
 func (*ProgressResponse_Warrant) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{16, 1}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *ProgressResponse_Warrant) GetTerm() uint64 {
@@ -2164,7 +2388,7 @@ type TailResponse_Report struct {
 
 func (x *TailResponse_Report) Reset() {
 	*x = TailResponse_Report{}
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2400,7 @@ func (x *TailResponse_Report) String() string {
 func (*TailResponse_Report) ProtoMessage() {}
 
 func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_relay_relay_proto_msgTypes[34]
+	mi := &file_twinsurge_relay_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2413,7 @@ func (x *TailResponse_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse_Report.ProtoReflect.Descriptor instead.
 func (*TailResponse_Report) Descriptor() ([]byte, []int) {
-	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{19, 0}
+	return file_twinsurge_relay_relay_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *TailResponse_Report) GetRange() uint32 {
@@ -2291,7 +2515,27 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"overloaded\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xf7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xe3\x01\n" +
+	"\x10ListCellsRequest\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
+	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
+	"\aproduct\x18\x03 \x01(\rR\aproduct\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x06R\x05after\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\x03R\x03end\x12(\n" +
+	"\x10min_watermark_ms\x18\x06 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
+	"\x06client\x18\a \x01(\tR\x06client\x12\x1f\n" +
+	"\vdeclared_ms\x18\b \x01(\x03R\n" +
+	"declaredMs\"\x94\x02\n" +
+	"\bListings\x12=\n" +
+	"\blistings\x18\x01 \x03(\v2!.twinsurge.relay.Listings.ListingR\blistings\x1a\xc8\x01\n" +
+	"\aListing\x122\n" +
+	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x14\n" +
+	"\x05cells\x18\x02 \x03(\x06R\x05cells\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x06R\x04last\x128\n" +
+	"\n" +
+	"watermarks\x18\x04 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
+	"watermarks\x12%\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\xf7\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
@@ -2396,11 +2640,12 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\tR\x06client\"\x84\x01\n" +
 	"\x13ListBatchesResponse\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x129\n" +
-	"\x06answer\x18\x02 \x01(\v2!.twinsurge.v1.ListBatchesResponseR\x06answer2\xa5\x06\n" +
+	"\x06answer\x18\x02 \x01(\v2!.twinsurge.v1.ListBatchesResponseR\x06answer2\xf0\x06\n" +
 	"\x05Relay\x12C\n" +
 	"\x04Ping\x12\x1c.twinsurge.relay.PingRequest\x1a\x1d.twinsurge.relay.PingResponse\x12?\n" +
 	"\x06Append\x12\x18.twinsurge.relay.Appends\x1a\x19.twinsurge.relay.Receipts0\x01\x12C\n" +
-	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12?\n" +
+	"\x04Read\x12\x1c.twinsurge.relay.ReadRequest\x1a\x1d.twinsurge.relay.ReadResponse\x12I\n" +
+	"\tListCells\x12!.twinsurge.relay.ListCellsRequest\x1a\x19.twinsurge.relay.Listings\x12?\n" +
 	"\x05Quote\x12\x1d.twinsurge.relay.QuoteRequest\x1a\x17.twinsurge.relay.Quotes\x12B\n" +
 	"\x06Survey\x12\x1e.twinsurge.relay.SurveyRequest\x1a\x18.twinsurge.relay.Surveys\x12H\n" +
 	"\bSnapshot\x12 .twinsurge.relay.SnapshotRequest\x1a\x1a.twinsurge.relay.Snapshots\x12O\n" +
@@ -2422,7 +2667,7 @@ func file_twinsurge_relay_relay_proto_rawDescGZIP() []byte {
 	return file_twinsurge_relay_relay_proto_rawDescData
 }
 
-var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_twinsurge_relay_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*Refusal)(nil),                    // 0: twinsurge.relay.Refusal
 	(*PingRequest)(nil),                // 1: twinsurge.relay.PingRequest
@@ -2435,112 +2680,122 @@ var file_twinsurge_relay_relay_proto_goTypes = []any{
 	(*ReadResponse)(nil),               // 8: twinsurge.relay.ReadResponse
 	(*QuoteRequest)(nil),               // 9: twinsurge.relay.QuoteRequest
 	(*Quotes)(nil),                     // 10: twinsurge.relay.Quotes
-	(*SurveyRequest)(nil),              // 11: twinsurge.relay.SurveyRequest
-	(*Surveys)(nil),                    // 12: twinsurge.relay.Surveys
-	(*SnapshotRequest)(nil),            // 13: twinsurge.relay.SnapshotRequest
-	(*Snapshots)(nil),                  // 14: twinsurge.relay.Snapshots
-	(*ProgressRequest)(nil),            // 15: twinsurge.relay.ProgressRequest
-	(*ProgressResponse)(nil),           // 16: twinsurge.relay.ProgressResponse
-	(*TailRequest)(nil),                // 17: twinsurge.relay.TailRequest
-	(*Branch)(nil),                     // 18: twinsurge.relay.Branch
-	(*TailResponse)(nil),               // 19: twinsurge.relay.TailResponse
-	(*RecallRequest)(nil),              // 20: twinsurge.relay.RecallRequest
-	(*RecallResponse)(nil),             // 21: twinsurge.relay.RecallResponse
-	(*ListBatchesRequest)(nil),         // 22: twinsurge.relay.ListBatchesRequest
-	(*ListBatchesResponse)(nil),        // 23: twinsurge.relay.ListBatchesResponse
-	(*AppendRequest_Span)(nil),         // 24: twinsurge.relay.AppendRequest.Span
-	(*AppendRequest_Part)(nil),         // 25: twinsurge.relay.AppendRequest.Part
-	(*AppendResponse_Receipt)(nil),     // 26: twinsurge.relay.AppendResponse.Receipt
-	nil,                                // 27: twinsurge.relay.ReadResponse.RefusalsEntry
-	nil,                                // 28: twinsurge.relay.ReadResponse.SignalsEntry
-	nil,                                // 29: twinsurge.relay.Quotes.RefusalsEntry
-	(*Surveys_Survey)(nil),             // 30: twinsurge.relay.Surveys.Survey
-	(*Snapshots_Snapshot)(nil),         // 31: twinsurge.relay.Snapshots.Snapshot
-	(*ProgressResponse_Progress)(nil),  // 32: twinsurge.relay.ProgressResponse.Progress
-	(*ProgressResponse_Warrant)(nil),   // 33: twinsurge.relay.ProgressResponse.Warrant
-	(*TailResponse_Report)(nil),        // 34: twinsurge.relay.TailResponse.Report
-	(*v1.Gap)(nil),                     // 35: twinsurge.v1.Gap
-	(*leasepb.Step)(nil),               // 36: twinsurge.lease.Step
-	(*v1.GetMultiplierRequest)(nil),    // 37: twinsurge.v1.GetMultiplierRequest
-	(*v1.ListMultipliersRequest)(nil),  // 38: twinsurge.v1.ListMultipliersRequest
-	(*v1.ScanHistoryRequest)(nil),      // 39: twinsurge.v1.ScanHistoryRequest
-	(*v1.Multiplier)(nil),              // 40: twinsurge.v1.Multiplier
-	(*v1.ListMultipliersResponse)(nil), // 41: twinsurge.v1.ListMultipliersResponse
-	(*v1.ScanHistoryResponse)(nil),     // 42: twinsurge.v1.ScanHistoryResponse
-	(*v1.ListBatchesRequest)(nil),      // 43: twinsurge.v1.ListBatchesRequest
-	(*v1.ListBatchesResponse)(nil),     // 44: twinsurge.v1.ListBatchesResponse
-	(*leasepb.Zones)(nil),              // 45: twinsurge.lease.Zones
-	(*v1.ScanRangeRequest)(nil),        // 46: twinsurge.v1.ScanRangeRequest
-	(*v1.ScanRangeResponse)(nil),       // 47: twinsurge.v1.ScanRangeResponse
+	(*ListCellsRequest)(nil),           // 11: twinsurge.relay.ListCellsRequest
+	(*Listings)(nil),                   // 12: twinsurge.relay.Listings
+	(*SurveyRequest)(nil),              // 13: twinsurge.relay.SurveyRequest
+	(*Surveys)(nil),                    // 14: twinsurge.relay.Surveys
+	(*SnapshotRequest)(nil),            // 15: twinsurge.relay.SnapshotRequest
+	(*Snapshots)(nil),                  // 16: twinsurge.relay.Snapshots
+	(*ProgressRequest)(nil),            // 17: twinsurge.relay.ProgressRequest
+	(*ProgressResponse)(nil),           // 18: twinsurge.relay.ProgressResponse
+	(*TailRequest)(nil),                // 19: twinsurge.relay.TailRequest
+	(*Branch)(nil),                     // 20: twinsurge.relay.Branch
+	(*TailResponse)(nil),               // 21: twinsurge.relay.TailResponse
+	(*RecallRequest)(nil),              // 22: twinsurge.relay.RecallRequest
+	(*RecallResponse)(nil),             // 23: twinsurge.relay.RecallResponse
+	(*ListBatchesRequest)(nil),         // 24: twinsurge.relay.ListBatchesRequest
+	(*ListBatchesResponse)(nil),        // 25: twinsurge.relay.ListBatchesResponse
+	(*AppendRequest_Span)(nil),         // 26: twinsurge.relay.AppendRequest.Span
+	(*AppendRequest_Part)(nil),         // 27: twinsurge.relay.AppendRequest.Part
+	(*AppendResponse_Receipt)(nil),     // 28: twinsurge.relay.AppendResponse.Receipt
+	nil,                                // 29: twinsurge.relay.ReadResponse.RefusalsEntry
+	nil,                                // 30: twinsurge.relay.ReadResponse.SignalsEntry
+	nil,                                // 31: twinsurge.relay.Quotes.RefusalsEntry
+	(*Listings_Listing)(nil),           // 32: twinsurge.relay.Listings.Listing
+	(*Surveys_Survey)(nil),             // 33: twinsurge.relay.Surveys.Survey
+	(*Snapshots_Snapshot)(nil),         // 34: twinsurge.relay.Snapshots.Snapshot
+	(*ProgressResponse_Progress)(nil),  // 35: twinsurge.relay.ProgressResponse.Progress
+	(*ProgressResponse_Warrant)(nil),   // 36: twinsurge.relay.ProgressResponse.Warrant
+	(*TailResponse_Report)(nil),        // 37: twinsurge.relay.TailResponse.Report
+	(*v1.Gap)(nil),                     // 38: twinsurge.v1.Gap
+	(*leasepb.Step)(nil),               // 39: twinsurge.lease.Step
+	(*v1.GetMultiplierRequest)(nil),    // 40: twinsurge.v1.GetMultiplierRequest
+	(*v1.ListMultipliersRequest)(nil),  // 41: twinsurge.v1.ListMultipliersRequest
+	(*v1.ScanHistoryRequest)(nil),      // 42: twinsurge.v1.ScanHistoryRequest
+	(*v1.Multiplier)(nil),              // 43: twinsurge.v1.Multiplier
+	(*v1.ListMultipliersResponse)(nil), // 44: twinsurge.v1.ListMultipliersResponse
+	(*v1.ScanHistoryResponse)(nil),     // 45: twinsurge.v1.ScanHistoryResponse
+	(*v1.ListBatchesRequest)(nil),      // 46: twinsurge.v1.ListBatchesRequest
+	(*v1.ListBatchesResponse)(nil),     // 47: twinsurge.v1.ListBatchesResponse
+	(*v1.Watermarks)(nil),              // 48: twinsurge.v1.Watermarks
+	(*leasepb.Zones)(nil),              // 49: twinsurge.lease.Zones
+	(*v1.ScanRangeRequest)(nil),        // 50: twinsurge.v1.ScanRangeRequest
+	(*v1.ScanRangeResponse)(nil),       // 51: twinsurge.v1.ScanRangeResponse
 }
 var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	5,  // 0: twinsurge.relay.Appends.requests:type_name -> twinsurge.relay.AppendRequest
 	6,  // 1: twinsurge.relay.Receipts.responses:type_name -> twinsurge.relay.AppendResponse
-	25, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
-	26, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
-	27, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
-	35, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
-	28, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
-	29, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
-	30, // 8: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
-	18, // 9: twinsurge.relay.SnapshotRequest.branches:type_name -> twinsurge.relay.Branch
-	31, // 10: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
-	32, // 11: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
-	18, // 12: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
-	36, // 13: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	34, // 14: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
-	18, // 15: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
-	37, // 16: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	38, // 17: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	39, // 18: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 19: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	40, // 20: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	41, // 21: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	42, // 22: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	43, // 23: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 24: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	44, // 25: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	24, // 26: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 27: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 28: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 29: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 30: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	45, // 31: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
-	10, // 32: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
-	0,  // 33: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	36, // 34: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	45, // 35: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
-	0,  // 36: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	45, // 37: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	33, // 38: twinsurge.relay.ProgressResponse.Progress.warrant:type_name -> twinsurge.relay.ProgressResponse.Warrant
-	32, // 39: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
-	1,  // 40: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 41: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 42: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	9,  // 43: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	11, // 44: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	13, // 45: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	15, // 46: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	17, // 47: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	46, // 48: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	20, // 49: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	22, // 50: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 51: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 52: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 53: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	10, // 54: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	12, // 55: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	14, // 56: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	16, // 57: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	19, // 58: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	47, // 59: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	21, // 60: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	23, // 61: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 2: twinsurge.relay.AppendRequest.parts:type_name -> twinsurge.relay.AppendRequest.Part
+	28, // 3: twinsurge.relay.AppendResponse.receipts:type_name -> twinsurge.relay.AppendResponse.Receipt
+	29, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
+	38, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
+	30, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
+	31, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
+	32, // 8: twinsurge.relay.Listings.listings:type_name -> twinsurge.relay.Listings.Listing
+	33, // 9: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
+	20, // 10: twinsurge.relay.SnapshotRequest.branches:type_name -> twinsurge.relay.Branch
+	34, // 11: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
+	35, // 12: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
+	20, // 13: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
+	39, // 14: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	37, // 15: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
+	20, // 16: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
+	40, // 17: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	41, // 18: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	42, // 19: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 20: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	43, // 21: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	44, // 22: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	45, // 23: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	46, // 24: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 25: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	47, // 26: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	26, // 27: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 28: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 29: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 30: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 31: twinsurge.relay.Listings.Listing.refusal:type_name -> twinsurge.relay.Refusal
+	48, // 32: twinsurge.relay.Listings.Listing.watermarks:type_name -> twinsurge.v1.Watermarks
+	38, // 33: twinsurge.relay.Listings.Listing.gaps:type_name -> twinsurge.v1.Gap
+	0,  // 34: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	49, // 35: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 36: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 37: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	39, // 38: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	49, // 39: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 40: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	49, // 41: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	36, // 42: twinsurge.relay.ProgressResponse.Progress.warrant:type_name -> twinsurge.relay.ProgressResponse.Warrant
+	35, // 43: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
+	1,  // 44: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 45: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 46: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	11, // 47: twinsurge.relay.Relay.ListCells:input_type -> twinsurge.relay.ListCellsRequest
+	9,  // 48: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	13, // 49: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	15, // 50: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	17, // 51: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	19, // 52: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	50, // 53: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	22, // 54: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	24, // 55: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 56: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 57: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 58: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	12, // 59: twinsurge.relay.Relay.ListCells:output_type -> twinsurge.relay.Listings
+	10, // 60: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	14, // 61: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	16, // 62: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	18, // 63: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	21, // 64: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	51, // 65: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	23, // 66: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	25, // 67: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	56, // [56:68] is the sub-list for method output_type
+	44, // [44:56] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
@@ -2548,7 +2803,7 @@ func file_twinsurge_relay_relay_proto_init() {
 	if File_twinsurge_relay_relay_proto != nil {
 		return
 	}
-	file_twinsurge_relay_relay_proto_msgTypes[20].OneofWrappers = []any{
+	file_twinsurge_relay_relay_proto_msgTypes[22].OneofWrappers = []any{
 		(*RecallRequest_At)(nil),
 		(*RecallRequest_List)(nil),
 		(*RecallRequest_Scan)(nil),
@@ -2559,7 +2814,7 @@ func file_twinsurge_relay_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_relay_relay_proto_rawDesc), len(file_twinsurge_relay_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -84,28 +84,77 @@ func diskRefusal(id event.Range, err error) error {
 	return refusal.New(refusal.Elsewhere, "this node can't read range %d from its disk: %v", id, err)
 }
 
-// Read implements gateway.State.
-func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
-	r := h.lockServing(h.cfg.Cluster.RangeOf(cell))
+// lockForRead returns the range locked, and what a reading of it is known to include.
+func (h *Host) lockForRead(id event.Range, into *Reading) (*running, error) {
+	r := h.lockServing(id)
 	if r == nil {
-		return h.whyNotServing(h.cfg.Cluster.RangeOf(cell))
+		return nil, h.whyNotServing(id)
 	}
 	if r.strayed() {
 		r.mu.Unlock()
-		return errStrayed
+		return nil, errStrayed
 	}
-	r.reads++
 	into.Watermarks, into.Lacking = r.watermarks(h.region), r.lacksEvents()
 	into.Scope = r.scope(h.region, into.Watermarks.Least()-h.gapsMatterFor())
 	for i := range r.integrity {
 		into.Gaps = gaps.Union(into.Gaps, gaps.CountedTwice(r.gapsOf(i)))
 	}
+	return r, nil
+}
+
+// Read implements gateway.State.
+func (h *Host) Read(cell event.Cell, end event.Second, into *Reading) error {
+	r, err := h.lockForRead(h.cfg.Cluster.RangeOf(cell), into)
+	if err != nil {
+		return err
+	}
+	r.reads++
 	finish := r.windows.Read(cell, end, &into.Reading)
 	r.mu.Unlock()
 	if finish == nil {
 		return nil
 	}
 	return diskRefusal(r.id, finish())
+}
+
+// ReadAll implements gateway.State.
+func (h *Host) ReadAll(id event.Range, cells []event.Cell, end event.Second) ([]Reading, error) {
+	readings, windows := make([]Reading, len(cells)), make([]*window.Reading, len(cells))
+	var shared Reading
+	r, err := h.lockForRead(id, &shared)
+	if err != nil {
+		return nil, err
+	}
+	for i := range readings {
+		readings[i], windows[i] = shared, &readings[i].Reading
+	}
+	r.reads += uint64(len(cells))
+	finish := r.windows.ReadAll(cells, end, windows)
+	r.mu.Unlock()
+	if finish == nil {
+		return readings, nil
+	}
+	return readings, diskRefusal(id, finish())
+}
+
+// Listing is the cells of a range that may have an event in a window, in order, and what the list is known to include.
+type Listing struct {
+	Cells      []event.Cell
+	Watermarks Watermarks
+	Gaps       gaps.List
+}
+
+// List implements gateway.State.
+func (h *Host) List(id event.Range, end event.Second, wanted func(event.Cell) bool) (Listing, error) {
+	var shared Reading
+	r, err := h.lockForRead(id, &shared)
+	if err != nil {
+		return Listing{}, err
+	}
+	list := r.windows.List(end, wanted)
+	r.mu.Unlock()
+	cells, err := list()
+	return Listing{cells, shared.Watermarks, shared.Gaps}, diskRefusal(id, err)
 }
 
 func (h *Host) whyNotServing(id event.Range) error {

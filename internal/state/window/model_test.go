@@ -273,6 +273,9 @@ func (m *model) readAt(cell event.Cell, end event.Second) {
 		}
 	}
 	m.unfinished = append(m.unfinished, check)
+	if !tooOld && end%8 == 0 {
+		m.readAllAt(cell, end)
+	}
 }
 
 func (m *model) finishReads() {

@@ -40,6 +40,8 @@ const (
 	RelayAppendProcedure = "/twinsurge.relay.Relay/Append"
 	// RelayReadProcedure is the fully-qualified name of the Relay's Read RPC.
 	RelayReadProcedure = "/twinsurge.relay.Relay/Read"
+	// RelayListCellsProcedure is the fully-qualified name of the Relay's ListCells RPC.
+	RelayListCellsProcedure = "/twinsurge.relay.Relay/ListCells"
 	// RelayQuoteProcedure is the fully-qualified name of the Relay's Quote RPC.
 	RelayQuoteProcedure = "/twinsurge.relay.Relay/Quote"
 	// RelaySurveyProcedure is the fully-qualified name of the Relay's Survey RPC.
@@ -64,6 +66,7 @@ type RelayClient interface {
 	// Its requests alone are answered in any order, each as soon as it can be.
 	Append(context.Context, *connect.Request[relaypb.Appends]) (*connect.ServerStreamForClient[relaypb.Receipts], error)
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
+	ListCells(context.Context, *connect.Request[relaypb.ListCellsRequest]) (*connect.Response[relaypb.Listings], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Reads an area's prices in the ranges that this node holds the leases of.
 	Survey(context.Context, *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error)
@@ -106,6 +109,12 @@ func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+RelayReadProcedure,
 			connect.WithSchema(relayMethods.ByName("Read")),
+			connect.WithClientOptions(opts...),
+		),
+		listCells: connect.NewClient[relaypb.ListCellsRequest, relaypb.Listings](
+			httpClient,
+			baseURL+RelayListCellsProcedure,
+			connect.WithSchema(relayMethods.ByName("ListCells")),
 			connect.WithClientOptions(opts...),
 		),
 		quote: connect.NewClient[relaypb.QuoteRequest, relaypb.Quotes](
@@ -164,6 +173,7 @@ type relayClient struct {
 	ping        *connect.Client[relaypb.PingRequest, relaypb.PingResponse]
 	append      *connect.Client[relaypb.Appends, relaypb.Receipts]
 	read        *connect.Client[relaypb.ReadRequest, relaypb.ReadResponse]
+	listCells   *connect.Client[relaypb.ListCellsRequest, relaypb.Listings]
 	quote       *connect.Client[relaypb.QuoteRequest, relaypb.Quotes]
 	survey      *connect.Client[relaypb.SurveyRequest, relaypb.Surveys]
 	snapshot    *connect.Client[relaypb.SnapshotRequest, relaypb.Snapshots]
@@ -187,6 +197,11 @@ func (c *relayClient) Append(ctx context.Context, req *connect.Request[relaypb.A
 // Read calls twinsurge.relay.Relay.Read.
 func (c *relayClient) Read(ctx context.Context, req *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error) {
 	return c.read.CallUnary(ctx, req)
+}
+
+// ListCells calls twinsurge.relay.Relay.ListCells.
+func (c *relayClient) ListCells(ctx context.Context, req *connect.Request[relaypb.ListCellsRequest]) (*connect.Response[relaypb.Listings], error) {
+	return c.listCells.CallUnary(ctx, req)
 }
 
 // Quote calls twinsurge.relay.Relay.Quote.
@@ -235,6 +250,7 @@ type RelayHandler interface {
 	// Its requests alone are answered in any order, each as soon as it can be.
 	Append(context.Context, *connect.Request[relaypb.Appends], *connect.ServerStream[relaypb.Receipts]) error
 	Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error)
+	ListCells(context.Context, *connect.Request[relaypb.ListCellsRequest]) (*connect.Response[relaypb.Listings], error)
 	Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error)
 	// Reads an area's prices in the ranges that this node holds the leases of.
 	Survey(context.Context, *connect.Request[relaypb.SurveyRequest]) (*connect.Response[relaypb.Surveys], error)
@@ -273,6 +289,12 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 		RelayReadProcedure,
 		svc.Read,
 		connect.WithSchema(relayMethods.ByName("Read")),
+		connect.WithHandlerOptions(opts...),
+	)
+	relayListCellsHandler := connect.NewUnaryHandler(
+		RelayListCellsProcedure,
+		svc.ListCells,
+		connect.WithSchema(relayMethods.ByName("ListCells")),
 		connect.WithHandlerOptions(opts...),
 	)
 	relayQuoteHandler := connect.NewUnaryHandler(
@@ -331,6 +353,8 @@ func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, h
 			relayAppendHandler.ServeHTTP(w, r)
 		case RelayReadProcedure:
 			relayReadHandler.ServeHTTP(w, r)
+		case RelayListCellsProcedure:
+			relayListCellsHandler.ServeHTTP(w, r)
 		case RelayQuoteProcedure:
 			relayQuoteHandler.ServeHTTP(w, r)
 		case RelaySurveyProcedure:
@@ -366,6 +390,10 @@ func (UnimplementedRelayHandler) Append(context.Context, *connect.Request[relayp
 
 func (UnimplementedRelayHandler) Read(context.Context, *connect.Request[relaypb.ReadRequest]) (*connect.Response[relaypb.ReadResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.Read is not implemented"))
+}
+
+func (UnimplementedRelayHandler) ListCells(context.Context, *connect.Request[relaypb.ListCellsRequest]) (*connect.Response[relaypb.Listings], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsurge.relay.Relay.ListCells is not implemented"))
 }
 
 func (UnimplementedRelayHandler) Quote(context.Context, *connect.Request[relaypb.QuoteRequest]) (*connect.Response[relaypb.Quotes], error) {
