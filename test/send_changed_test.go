@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -51,4 +53,28 @@ func TestAFileThatHasChangedCountsNothingTwice(t *testing.T) {
 	c.Heal()
 	c.waitUntilHealthy()
 	counts(8)
+
+	var others []int
+	for actor := range 1000 {
+		others = append(others, 100+actor)
+	}
+	c.run("send", fileWith(t, "many.csv", rides(others...)))
+	for _, actor := range []int{377, 512, 801} {
+		fails(t, "line 3 has already been sent", "send", fileWith(t, "part.csv", rides(10, actor)), "--dir", c.dir)
+	}
+	var runs sync.WaitGroup
+	var taken atomic.Int32
+	for i, region := range []string{east, west} {
+		file := fileWith(t, "at-once.csv", rides(11, 12+i))
+		runs.Go(func() {
+			if run := execute("", "send", file, "--dir", c.dir, "--region", region); run.err == nil {
+				taken.Add(1)
+			} else if !strings.Contains(run.stderr, "is being sent") {
+				t.Error(run)
+			}
+		})
+	}
+	runs.Wait()
+	must(t, unless(taken.Load() < 2, "two files that share a ride were both taken"))
+	counts(1008 + 2*int(taken.Load()))
 }

@@ -118,7 +118,12 @@ func TestOnlyAPlainFileIsBegunWhileARegionIsOutOfReach(t *testing.T) {
 		"an identity":           takes(named, "", false),
 		"several events":        takes(plain+two, "", false),
 		"an unplaced first row": takes(plain, "1801402200000,,1000\n", false),
-		"begun before":          func(t *testing.T) { must(t, begun.sendTo(binary, begun.rowsOf(5), named, east)) },
+		"no --source": func(t *testing.T) {
+			args := []string{"send", fileWith(t, "rides.csv", newRides(t, c, b, 1).rowsOf(5)), "--mapping", fileWith(t, "m.yaml", plain), "--addr", c.any(east)}
+			fails(t, "--without-other-region", args...)
+			must(t, execute("", append(args, "--without-other-region")...).err)
+		},
+		"begun before": func(t *testing.T) { must(t, begun.sendTo(binary, begun.rowsOf(5), named, east)) },
 	})
 }
 

@@ -28,7 +28,7 @@ written there, each with its reason, and the rest go. After a failure it prints 
 
 It is safe to run twice, or again after a failure: an event's identity is the file's
 content and its place in it, unless the mapping names one, so it counts once. A file that has changed is another
-file, so it is refused if a sample shows that some of its records have been sent.
+file, so it is refused if some of its records have been sent.
 For one that grows at its end, give the same --source each time.
 A last row with no newline is then left for the next run, and records that are too old or
 too new make it fail only once the others are stored.
@@ -55,7 +55,7 @@ func newSendCommand() *cobra.Command {
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
 	flags.BoolVar(&load.AllowRepeats, "allow-repeats", false, "send the file though another has had some of its records, which then count again")
-	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "begin any file though the other region is out of reach; every run must have the same file, mapping and program")
+	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "begin any file though the other region is out of reach; that must get its records only from the same file, mapping and program")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !load.Replay && (flags.Changed("speed") || flags.Changed("start")) || !(load.Speed > 0) {

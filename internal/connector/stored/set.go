@@ -19,6 +19,7 @@ const (
 // Members are quoted, so that none is a prefix of another.
 type Set struct {
 	Source string // of its claims
+	Name   string // tells the sets of one Source apart
 }
 
 // prefix is the first bits of a quoted member. The rest of the last byte is zero.
@@ -37,7 +38,7 @@ func (p prefix) child(digit byte) prefix {
 }
 
 func (s Set) claim(p prefix) Claim {
-	return Claim{Source: s.Source, Content: fmt.Sprintf("%d bits of %x", p.bits, p.text)}
+	return Claim{Source: s.Source, Content: s.Name + fmt.Sprintf("%d bits of %x", p.bits, p.text)}
 }
 
 // Member returns what to Store to add a text to the set, or to renew it.

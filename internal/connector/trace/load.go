@@ -51,7 +51,7 @@ type Survey struct {
 	firstUnplaced bool           // its first record takes no Place
 	makers        map[maker]bool // if the records carry their identities
 	begun         bool           // the cluster has batches of the file
-	picks         *picks
+	footprint     *footprint
 	rivals        map[rival]bool
 	firsts        []Record  // of each shape, if the records carry their identities
 	schedule      *schedule // for the replay of a file that is unsorted
@@ -60,7 +60,7 @@ type Survey struct {
 func (s *Survey) add(record Record) {
 	if !record.Doubted {
 		s.Events++
-		s.picks.add(record)
+		s.footprint.add(record.Event)
 		s.Places = record.Place + 1
 		if record.Source != "" {
 			s.makers[maker{record.Kind, record.shapeName()}] = true
@@ -93,7 +93,7 @@ func (l Load) Check(ctx context.Context, file *io.SectionReader) (s Survey, err 
 	if err := l.Mapping.CheckGrid(l.Grid); err != nil {
 		return s, err
 	}
-	s.file, s.makers, s.picks = pin(file), map[maker]bool{}, new(picks)
+	s.file, s.makers, s.footprint = pin(file), map[maker]bool{}, newFootprint(l.Replay)
 	digest := sha256.New()
 	text, err := l.text(s.file, digest)
 	if err != nil {
@@ -166,7 +166,7 @@ type Load struct {
 	Start        time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
 	Speed        float64   // and the others follow this many times faster than they did
 	StartGiven   bool      // by the user, so another run may have had the same Start
-	WithoutTwin  bool      // the user says that the other region gets the file in no other way
+	WithoutTwin  bool      // the user says that the other region gets the file in no other way, and its records in no other file
 	AllowRepeats bool      // the user says that records which another file had are separate events
 	Progress     func(stored int)
 	Dial         func(context.Context, event.Region) (*client.Client, error) // for a client that keeps to one region; it may be nil
@@ -217,15 +217,8 @@ func (l Load) Send(ctx context.Context, c *client.Client, survey Survey) (Result
 	if err == nil && !l.Replay && l.Source == "" && l.DeadLetters == nil && !survey.begun {
 		err = checkTimes(ctx, c, u.result.Source, survey)
 	}
-	repeats := repeats{l, u.result.Source, survey.picks}
-	if err == nil {
-		err = repeats.refuse(ctx, c, survey.begun)
-	}
 	if err == nil { // by now the other region's earlier claims have crossed, unless it is cut off
-		err = way{l, u.result.Source, survey, numbering}.agree(ctx, c)
-	}
-	if err == nil {
-		err = repeats.unlessBarred(repeats.claim(ctx, c))
+		err = l.unlessRepeated(ctx, c, u.result.Source, survey, func() error { return way{l, u.result.Source, survey, numbering}.agree(ctx, c) })
 	}
 	if l.byFields() {
 		u.result.Source = l.Mapping.Identity.Name + "/…"
