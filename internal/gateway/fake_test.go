@@ -161,10 +161,8 @@ func (w *world) startNode(t testing.TB, region event.Region, i int, options []fu
 	w.serve(t, n.Node+wanPort, &http.Server{Handler: gated(&w.cut, n.peerPort.Handler)})
 	w.serve(t, n.Node+clientPort, n.Server())
 
-	h2c := &http.Transport{DialContext: w.dial, Protocols: new(http.Protocols)}
-	h2c.Protocols.SetUnencryptedHTTP2(true)
 	n.url = "http://" + n.Node + clientPort
-	n.client = apiv1connect.NewSurgeClient(&http.Client{Transport: h2c}, n.url, connect.WithGRPC())
+	n.client = apiv1connect.NewSurgeClient(w.asGRPCLibrary(), n.url, connect.WithGRPC())
 	return n
 }
 

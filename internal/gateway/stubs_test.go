@@ -27,6 +27,18 @@ func (w *world) overHTTP2() *http.Client {
 	return &http.Client{Transport: h2c}
 }
 
+// asGRPCLibrary has its connections served by grpc-go, and not by net/http.
+func (w *world) asGRPCLibrary() *http.Client {
+	return &http.Client{Transport: grpcLibrary{w.overHTTP2().Transport}}
+}
+
+type grpcLibrary struct{ http.RoundTripper }
+
+func (l grpcLibrary) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set("User-Agent", "grpc-go/1.0")
+	return l.RoundTripper.RoundTrip(r)
+}
+
 func TestAGRPCRefusalIsTrailersOnly(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)

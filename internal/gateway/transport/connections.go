@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
@@ -20,8 +21,8 @@ import (
 const (
 	// bytesPerStream is what one costs beside its headers, and bytesPerHeader each of those beside its text.
 	bytesPerStream, bytesPerHeader = 16 << 10, 64
-	// unreadBytes is how much of its requests' bodies HTTP/2 keeps for a connection, until they are read.
-	unreadBytes = 1 << 20
+	// unreadBytes is how much of its requests' bodies HTTP/2 keeps until they are read: net/http for a connection, and grpc-go for each stream.
+	unreadBytes = grpcserver.Window
 	// Apart from those, a connection can be made to hold about 200 KB, and so all of them a fifth of the memory.
 	memoryPerConnection = 1 << 20
 	// maxStrangersBytes is room for a thousand health checks at once, from one address, or for those of a dozen connections over gRPC.
@@ -130,7 +131,8 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		held, refused := p.holdings.holdStream(conn, client, stranger != nil, r)
+		byGRPCGo := grpcserver.Carries(r.Context())
+		held, refused := p.holdings.holdStream(conn, client, stranger != nil, r, byGRPCGo && p.takesOneMessage[r.URL.Path])
 		if refused != nil {
 			p.Admission.Refusals.Count(client, refused.Resource, time.Now())
 			if !conn.identified.Load() { // so no client's requests share it
@@ -140,13 +142,13 @@ func (p *Port) accounted(next http.Handler) http.Handler {
 		}
 		release := held.release
 		defer func() { release() }()
-		if takesBody(r) {
+		if held.body > 0 {
 			r.Body = &chargedBody{r.Body, held, func(refused *refusal.Error) {
 				p.Admission.Refusals.Count(client, refused.Resource, time.Now())
 				http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // resets the stream
 			}}
 		}
-		if isGRPC(r) {
+		if isGRPC(r) && !byGRPCGo {
 			answer := &trailersOnly{ResponseWriter: w}
 			next.ServeHTTP(answer, r)
 			if answer.finish() {
@@ -171,7 +173,7 @@ func takesBody(r *http.Request) bool {
 func (p *Port) identify(conn *connection, address admission.Client, r *http.Request) (*security.Grant, error) {
 	authorization := r.Header.Get("Authorization")
 	if r.ProtoMajor > 1 && p.Credentials.MustVerify(authorization) {
-		held, refused := p.holdings.holdStream(conn, address, true, r)
+		held, refused := p.holdings.holdStream(conn, address, true, r, false)
 		if refused == nil {
 			defer held.release()
 			return p.authorize(address, authorization, security.AnyScope)

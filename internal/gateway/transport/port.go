@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"connectrpc.com/grpchealth"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -67,6 +68,8 @@ type Port struct {
 	framed    map[protoreflect.MethodDescriptor]framedHandler
 	handler   http.Handler
 	changes   changeRoutes
+
+	takesOneMessage map[string]bool // by a gRPC method's path
 }
 
 // New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
@@ -76,6 +79,7 @@ func New(c Config) *Port {
 	if p.Audit == nil {
 		p.Audit = audit.To(p.Logger)
 	}
+	p.takesOneMessage = map[string]bool{"/" + grpchealth.HealthV1ServiceName + "/Check": true}
 	p.holdings = p.newHoldings()
 	p.meters = p.newMeters()
 	p.rest = runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),

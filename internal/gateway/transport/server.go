@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
+	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -38,7 +39,7 @@ func (p *Port) server(handler http.Handler, accepted func(context.Context, net.C
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return fastpath.New(&http.Server{
+	server := fastpath.New(&http.Server{
 		Handler:           p.accounted(handler),
 		TLSConfig:         p.clientTLS(),
 		Protocols:         protocols,
@@ -53,6 +54,8 @@ func (p *Port) server(handler http.Handler, accepted func(context.Context, net.C
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: SlowClientLimit,
 			SendPingTimeout: longestQuiet, PingTimeout: IdleClientLimit},
 	}, p.fastRoutes(), p.newShedder())
+	grpcserver.Attach(server.Server)
+	return server
 }
 
 // clientTLS has each handshake wait for its permit. No token has been shown yet, so they are shared out by address.

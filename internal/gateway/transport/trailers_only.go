@@ -3,6 +3,8 @@ package transport
 import (
 	"net/http"
 	"strings"
+
+	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
 )
 
 // trailersOnly sends a gRPC answer that ends before it has begun as a single frame of headers,
@@ -13,10 +15,7 @@ type trailersOnly struct {
 	begun bool
 }
 
-func isGRPC(r *http.Request) bool {
-	kind := r.Header.Get("Content-Type")
-	return kind == "application/grpc" || strings.HasPrefix(kind, "application/grpc+")
-}
+func isGRPC(r *http.Request) bool { return grpcserver.IsGRPC(r.Header.Get("Content-Type")) }
 
 func (w *trailersOnly) Write(p []byte) (int, error) {
 	w.begun = true
