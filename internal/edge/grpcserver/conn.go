@@ -77,6 +77,9 @@ type localAddr struct {
 
 func (c *grpcConn) LocalAddr() net.Addr { return localAddr{c.conn.LocalAddr(), c} }
 
+// SetDeadline ignores grpc-go's limit on the handshake, which sort has already read. Lifting that limit would lift the one on writes.
+func (*grpcConn) SetDeadline(time.Time) error { return nil }
+
 // Write holds back the answer to a ping if that is written by itself, and no other is waiting.
 func (c *grpcConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
