@@ -89,6 +89,7 @@ func (f *benchFlags) declareLoad(cmd *cobra.Command) {
 	flags.BoolVar(&f.Crowd, "crowd", false, "add the concert's crowd to another scenario")
 	flags.DurationVar(&f.FaultAt, "fault-at", 10*time.Second, "when the fault or the crowd comes, after the start")
 	flags.DurationVar(&f.FaultFor, "fault-for", 30*time.Second, "how long a node or domain stays dead or frozen, or an overload or a flood lasts")
+	flags.DurationVar(&f.StopEvery, "stop-every", 4*time.Minute, "stragglers: how often each node is stopped for 0.2 to 2 s, on average; 0 for never")
 	flags.Duration("cut", 0, "how long the cut lasts (default: half of --duration if that is given, else 10m)")
 	flags.DurationVar(&f.HealAt, "heal-at", 0, "when you will heal your cut, after the start (default: observe it)")
 	flags.Float64Var(&f.Overload, "overload", 0, "paused-owner's events a second (default: 8 times the rate of the fill, to be 3 times the capacity)")
@@ -143,6 +144,9 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		} else if f.FaultFor == 0 {
 			f.FaultFor = 10 * time.Minute
 		}
+	}
+	if f.Scenario != bench.Stragglers {
+		f.StopEvery = 0
 	}
 	if f.Scenario != bench.Growth {
 		f.Join = 0

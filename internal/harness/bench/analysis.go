@@ -42,6 +42,7 @@ func (a *analysis) report() *Report {
 	r.Cells = a.Load.spec(time.Time{}).Cells
 	r.AddS, r.RemoveS, r.RestartS = a.Add.Seconds(), a.Remove.Seconds(), a.Restart.Seconds()
 	r.ReadsRefused, r.NeighbourShare = a.ReadsRefused, a.NeighbourShare
+	r.StolenS = a.Stolen.Round(time.Millisecond).Seconds()
 	r.SenderCores = ratio(a.SenderCPU, r.Seconds)
 	for from := 0; from < len(a.Slots); from += 2 {
 		r.Series = append(r.Series, a.figures(from, min(from+2, len(a.Slots))))

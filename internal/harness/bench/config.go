@@ -38,10 +38,11 @@ const (
 	Growth      = "growth"
 	Flood       = "flood"
 	SlowHosts   = "slow-hosts"
+	Stragglers  = "stragglers"
 )
 
 // Scenarios lists the scenarios.
-var Scenarios = []string{Steady, Rush, Large, Concert, Stadium, Growth, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, Flood, SlowHosts}
+var Scenarios = []string{Steady, Rush, Large, Concert, Stadium, Growth, LongCut, PausedOwner, KillNode, KillDomain, FreezeNode, KillRegion, Overload, Flood, SlowHosts, Stragglers}
 
 // The ways in. ViaGRPC uses the schema's streams, and ViaUnary a call for each request.
 const (
@@ -86,6 +87,8 @@ type Load struct {
 	// FaultAt is when, after the start, the fault or the crowd comes; FaultFor is how long a fault lasts.
 	FaultAt  time.Duration `json:"fault_at_ns"`
 	FaultFor time.Duration `json:"fault_for_ns"`
+	// StopEvery is how often stragglers stops each node outright, on average. Zero means never.
+	StopEvery time.Duration `json:"stop_every_ns,omitempty"`
 	// HealAt is when a cut made from outside is healed. If zero, it is observed.
 	HealAt time.Duration `json:"heal_at_ns,omitempty"`
 	// Overload is paused-owner's events a second. If zero, it is a multiple of what the cluster took while filling.
@@ -142,7 +145,7 @@ func (c *Config) check() error {
 	case c.Reads < 0 || c.Clients < 1 || slices.ContainsFunc(c.Steps, func(f float64) bool { return !(f > 0) }):
 		return errors.New("reads can't be negative, and clients and steps must be positive")
 	case len(c.Steps) > 0 && (!c.calm() || c.Duration%(time.Duration(len(c.Steps))*worstOf) != 0):
-		return fmt.Errorf("steps need the scenario steady, rush, large or slow-hosts, and a duration that gives each a multiple of %v", worstOf)
+		return fmt.Errorf("steps need the scenario steady, rush, large, slow-hosts or stragglers, and a duration that gives each a multiple of %v", worstOf)
 	case c.remote() && (len(c.URLs[0]) == 0 || len(c.URLs[1]) == 0):
 		return errors.New("give addresses in both regions, with --east and --west")
 	case !c.remote() && c.Nodes != 0 && c.Nodes < local.DefaultNodes: // such a cluster would never become ready
@@ -151,6 +154,10 @@ func (c *Config) check() error {
 		return fmt.Errorf("kill-domain needs a cluster of its own, with --nodes of %d or more", DomainNodes)
 	case c.Scenario == SlowHosts && (c.remote() || c.NodeCores == "" || c.Reads == 0):
 		return errors.New("slow-hosts needs reads, and a cluster of its own with --node-cores")
+	case c.Scenario == Stragglers && (c.remote() || c.Reads == 0):
+		return errors.New("stragglers needs reads, and a cluster of its own")
+	case c.StopEvery < 0:
+		return errors.New("--stop-every can't be negative")
 	case c.Scenario == Growth && !c.remote() && c.Join < 1:
 		return errors.New("growth needs a --join of 1 or more")
 	case c.Part < 0 || c.Part >= c.Parts:

@@ -79,6 +79,8 @@ func gatesOf(r *Report) []Gate {
 		return append(gates, floodGates(r)...)
 	case SlowHosts:
 		return append(gates, slowHostGates(r)...)
+	case Stragglers:
+		return append(gates, stragglerGates(r)...)
 	case PausedOwner:
 		return append(gates, ownerMoved, happened("not_overloaded", r.OverloadFactor >= 3),
 			under("max_checkpoint_age_s", r.MaxCheckpointS, 16), // 15, in whole seconds

@@ -25,7 +25,7 @@ func (r *run) startProbes(ctx context.Context) {
 		r.tasks.Go(func() { r.sendBursts(ctx, p) })
 		r.tasks.Go(func() { r.watchMultipliers(ctx, p) })
 	}
-	if !r.calm() {
+	if !r.calm() || r.Scenario == Stragglers {
 		r.tasks.Go(func() { r.auditEpochs(ctx) })
 	}
 }

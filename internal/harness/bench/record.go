@@ -39,8 +39,10 @@ type Record struct {
 	Add, Remove, Restart time.Duration
 
 	NodeCores      int     `json:",omitzero"` // how many the nodes share, in flood
-	ReadsRefused   int64   `json:",omitzero"` // by the nodes' own count, in slow-hosts
+	ReadsRefused   int64   `json:",omitzero"` // by the nodes' own count, in slow-hosts and stragglers
 	NeighbourShare float64 `json:",omitzero"` // of its core, for the neighbour that took least
+
+	Stolen time.Duration `json:",omitzero"` // from all nodes together, in stragglers
 
 	FillRate     float64  // events a second that the cluster took while filling
 	SenderCPU    float64  // seconds, during the measurement
@@ -88,7 +90,7 @@ func join(records []*Record) (*Record, error) {
 	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return a.Part - b.Part })
 	first := records[0]
 	all := &Record{Load: first.Load, From: first.From, Schedule: first.Schedule, Fault: first.Fault, Claims: first.Claims,
-		Add: first.Add, Remove: first.Remove, Restart: first.Restart, Trials: first.Trials, NodeCores: first.NodeCores, ReadsRefused: first.ReadsRefused, NeighbourShare: first.NeighbourShare,
+		Add: first.Add, Remove: first.Remove, Restart: first.Restart, Trials: first.Trials, NodeCores: first.NodeCores, ReadsRefused: first.ReadsRefused, NeighbourShare: first.NeighbourShare, Stolen: first.Stolen,
 		Slots: make([]Slot, len(first.Slots)), Skipped: map[int][]traffic.Ticks{}}
 	for i, r := range records {
 		if fmt.Sprint(r.Load, r.From, r.Schedule, len(r.Slots)) != fmt.Sprint(all.Load, all.From, all.Schedule, len(all.Slots)) {

@@ -67,6 +67,8 @@ type Report struct {
 	// In slow-hosts: the reads that nodes refused, even if a retry succeeded, and the least share of a core that a neighbour took.
 	ReadsRefused   int64   `json:"reads_refused,omitempty"`
 	NeighbourShare float64 `json:"neighbour_share,omitempty"`
+	// In stragglers, which has ReadsRefused too: for how long nodes were kept from running, in all.
+	StolenS float64 `json:"stolen_s,omitempty"`
 
 	GoodputShare float64        `json:"goodput_share"`
 	Trials       []TrialFigures `json:"trials,omitempty"`

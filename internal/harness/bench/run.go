@@ -120,6 +120,12 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 			return nil, err
 		}
 	}
+	ownCores := r.hosts
+	if r.Scenario == Stragglers && r.NodeCores != "" {
+		if ownCores, err = parseCores(r.NodeCores); err != nil {
+			return nil, err
+		}
+	}
 	if r.Scenario == Flood && r.NodeCores != "" {
 		cores, err := parseCores(r.NodeCores)
 		if err != nil {
@@ -133,7 +139,7 @@ func (r *run) startCluster(ctx context.Context) (remove func(), err error) {
 	}
 	r.say("starting a cluster in %s", dir)
 	r.cluster, err = local.Up(ctx, r.inDomains(local.Config{Dir: dir, Binary: r.Binary, Nodes: r.Nodes, NodeFlags: r.nodeFlags(),
-		NodeCores: r.NodeCores, OwnCores: r.hosts, JoinCores: r.JoinCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
+		NodeCores: r.NodeCores, OwnCores: ownCores, JoinCores: r.JoinCores, Faults: r.Scenario == PausedOwner, Progress: r.waiting}))
 	if err != nil {
 		return nil, err
 	}

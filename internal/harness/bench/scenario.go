@@ -37,7 +37,7 @@ func (l *Load) crowded() bool { return l.Crowd || l.Scenario == Concert || l.Sce
 
 // calm reports whether the scenario has no fault, or one that lasts the whole run.
 func (l *Load) calm() bool {
-	return slices.Contains([]string{Steady, Rush, Large, SlowHosts}, l.Scenario)
+	return slices.Contains([]string{Steady, Rush, Large, SlowHosts, Stragglers}, l.Scenario)
 }
 
 // scripted reports whether the run causes faults itself, and so ends when they are over.
@@ -75,6 +75,9 @@ func (r *run) play(ctx context.Context) {
 	}
 	if r.Scenario == SlowHosts {
 		r.countRefusedReads(ctx)
+	}
+	if r.Scenario == Stragglers {
+		r.playStragglers(ctx)
 	}
 	if !r.scripted() {
 		return

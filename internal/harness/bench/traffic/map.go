@@ -157,6 +157,9 @@ func (m *Map) chooseSample(ranked []place, d dice) {
 	}
 }
 
+// Hottest returns the most popular cell.
+func (m *Map) Hottest() event.Cell { return m.sample[0] }
+
 // Popular draws one of the cells that a region owns, by popularity.
 func (m *Map) Popular(owner event.Region, random uint64) event.Cell {
 	return m.cellOf(m.popular[owner].draw(random), owner, random)
