@@ -78,6 +78,8 @@ type fakeNode struct {
 
 	frozen                         atomic.Bool
 	refusesNext, answeredMany      atomic.Int64 // reads of many cells
+	refusesOneIn, askedMany        atomic.Int64
+	delay                          atomic.Int64 // of each read of many cells, in nanoseconds
 	leaderless                     atomic.Bool  // it shows life, but holds every write
 	refusal                        atomic.Pointer[client.Reason]
 	price                          atomic.Pointer[apiv1.Multiplier]
@@ -313,6 +315,7 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 }
 
 func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
+	time.Sleep(time.Duration(n.delay.Load()))
 	if n.loading.Load() {
 		return nil, refuse(client.Unavailable)
 	}
@@ -332,7 +335,7 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 		n.refusesLarge.Add(1)
 		return nil, overloadedForASecond()
 	}
-	if n.refusesNext.Add(-1) >= 0 {
+	if every := n.refusesOneIn.Load(); n.refusesNext.Add(-1) >= 0 || every > 0 && n.askedMany.Add(1)%every == 0 {
 		return nil, overloadedForASecond()
 	}
 	n.answeredMany.Add(1)

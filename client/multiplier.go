@@ -78,17 +78,15 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
-	groups := c.divide(cells, false)
-	if len(cells) > fewCells {
-		if err := c.retry(ctx, func(time.Duration) error { return c.openMoreParts(len(groups)) }); err != nil {
-			return nil, err
-		}
-		defer c.openParts.Add(-int64(len(groups)))
+	groups := c.divide(cells)
+	if err := c.retry(ctx, func(time.Duration) error { return openParts(groups) }); err != nil {
+		return nil, err
 	}
 	ctx, unbind := c.bound(ctx)
 	defer unbind()
 	age := beginAgeing()
-	prices, err := scatter(ctx, groups, func(ctx context.Context, g group) ([]Price, error) {
+	prices := make([]Price, len(cells))
+	err := scatter(ctx, groups, prices, func(ctx context.Context, g *group) ([]Price, error) {
 		giveUpAt := time.Now().Add(route.PartPatience)
 		for g.heldBack() {
 			if time.Now().After(giveUpAt) || c.sleep(ctx, jitter(timing.Beat)) != nil {

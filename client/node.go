@@ -36,6 +36,8 @@ type node struct {
 	streams *http.Client
 	api     func() expressClient // made on first use: most nodes of a large cluster are never asked
 
+	openParts atomic.Int32 // see maxOpenParts
+
 	lane   lane
 	shared sharedReads
 	rest   atomic.Pointer[rest]

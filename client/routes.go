@@ -240,6 +240,9 @@ func (c *Client) newRegion(described *apiv1.Routes_Region, rangeResolution uint3
 	for _, n := range described.Nodes {
 		r.nodes = append(r.nodes, c.nodeAt(n.Url, r.name))
 	}
+	for _, n := range r.nodes {
+		n.shared.space(c.readGaps(len(r.nodes)))
+	}
 	r.founding = len(described.Shards)
 	r.shards = r.resolve(slices.Concat(described.Shards, described.AddedShards))
 	r.ranges = r.resolve(described.Ranges)

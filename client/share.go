@@ -8,6 +8,8 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/platform/gather"
+	"github.com/twinsurge/twinsurge/internal/route"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
@@ -51,11 +53,11 @@ type portion[T any] struct {
 func (c *Client) prepareSharing(n *node) {
 	s := &n.shared
 	s.alone = make(chan struct{}, maxAlone)
-	gap := c.cfg.GatherReads
-	s.cells.Gap, s.cells.LongestGap, s.cells.Max = gap, slowGathers*gap, maxRequestCells
-	s.ownPrices.Gap, s.ownPrices.LongestGap, s.ownPrices.Max = gap, slowGathers*gap, maxRequestCells
-	s.foreignPrices.Gap, s.foreignPrices.Max = foreignGathers*gap, maxRequestCells
-	s.parts.Gap, s.parts.LongestGap, s.parts.Max = partGathers*gap, longestGather, maxRequestCells
+	s.cells.Max = maxRequestCells
+	s.ownPrices.Max = maxRequestCells
+	s.foreignPrices.Max = maxRequestCells
+	s.parts.Max = maxRequestCells
+	s.space(c.readGaps(0))
 	s.cells.OnBeat = true
 	s.parts.OnBeat = true
 	s.ownPrices.OnBeat = true
@@ -72,6 +74,23 @@ func (c *Client) prepareSharing(n *node) {
 	setCall(n, &s.foreignPrices, func(cells []Cell) ([]portion[apiv1.Multiplier], error) {
 		return c.readSharedPrices(n, cells, foreignPatienceMs)
 	})
+}
+
+// readGaps returns the beats on which single reads and the parts of wide ones leave for a region of so many nodes.
+func (c *Client) readGaps(nodes int) (single, part time.Duration) {
+	if gap := c.cfg.GatherReads; gap != 0 {
+		return gap, partGathers * gap
+	}
+	single = route.ReadGap(nodes)
+	return single, min(partGathers*single, timing.Beat)
+}
+
+// space sets how long each kind of read gathers.
+func (s *sharedReads) space(gap, partGap time.Duration) {
+	s.cells.Space(gap, slowGathers*gap)
+	s.ownPrices.Space(gap, slowGathers*gap)
+	s.foreignPrices.Space(foreignGathers*gap, 0)
+	s.parts.Space(partGap, longestGather)
 }
 
 func setCall[A any](n *node, q *gather.Queue[Cell, A], call func([]Cell) ([]A, error)) {
@@ -180,21 +199,6 @@ func join[T any](n *node, q *gather.Queue[Cell, portion[T]], cell Cell) chan por
 func refusesAll(n *node, err error) bool {
 	why := errorFrom(n, err)
 	return why.Reason == Overloaded || why.RetryAfter > 0
-}
-
-// sharePart is share for one node's part of a wide read.
-func sharePart(ctx context.Context, n *node, cells []Cell, alone func() ([]*apiv1.Cell, error)) ([]*apiv1.Cell, error) {
-	shared := make(chan outcome[[]*apiv1.Cell], 1)
-	n.shared.parts.Ask(cells, func(part []*apiv1.Cell, err error) { shared <- outcome[[]*apiv1.Cell]{part, err} })
-	select {
-	case part := <-shared:
-		if part.err != nil && !refusesAll(n, part.err) {
-			return askAlone(ctx, n, alone)
-		}
-		return part.value, part.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // askAlone asks for what a shared request failed to bring. Only a few do

@@ -184,7 +184,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 			return twin.after(g.replicas(region, id), id)
 		},
 		Ask: func(to *forward.Peer, queries []forward.Query, done func([]forward.Reading, error)) {
-			g.askRead(ctx, to, queries, live, minWatermark, done)
+			g.askRead(ctx, to, queries, live, minWatermark, wide.counting(to, done))
 		},
 		Settle: func(i int, from *forward.Peer, r *forward.Reading) bool {
 			if twin.is(from) { // this region will soon give a whole answer, so only such a one will do

@@ -36,6 +36,19 @@ func (g *Gateway) needsBacklogged(region event.Region, cells []event.Cell) bool 
 	})
 }
 
+// counting returns done, made to count a node's answer as a part that the node has served.
+func (w *wideRead) counting(p *forward.Peer, done func([]forward.Reading, error)) func([]forward.Reading, error) {
+	if !w.persists {
+		return done
+	}
+	return func(readings []forward.Reading, err error) {
+		if len(readings) > 0 && readings[0].Refused == nil {
+			p.Served()
+		}
+		done(readings, err)
+	}
+}
+
 func (w *wideRead) refusedBy(p *forward.Peer) {
 	if w.owing == nil {
 		w.owing = map[*forward.Peer]func(){}

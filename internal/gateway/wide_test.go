@@ -61,3 +61,31 @@ func TestAWideReadIsEitherFinishedOrNotBegun(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatServesManyWideReadsMayOweMoreOfThem(t *testing.T) {
+	inMadeUpTime(t, func(t *testing.T) {
+		const served, owed, width = 100, 10, 100
+		busy := new(atomic.Bool)
+		w := newWorld(t, func(c *Config) { c.State = busyState{c.State, busy, new(atomic.Int64)} })
+		var reads sync.WaitGroup
+		begin := func(n int) {
+			for range n {
+				reads.Go(func() {
+					req := &apiv1.ReadCellsRequest{Cells: hexes(append(cellsAround(width-1), testCell))}
+					if _, err := w.nodes[0][1].client.ReadCells(t.Context(), connect.NewRequest(req)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+		begin(served)
+		reads.Wait()
+		busy.Store(true)
+		begin(owed)
+		time.Sleep(100 * time.Millisecond)
+		begin(1)
+		time.Sleep(10 * time.Millisecond)
+		busy.Store(false)
+		reads.Wait()
+	})
+}
