@@ -12,8 +12,10 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/gateway"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/register/registerpb"
+	"github.com/twinsurge/twinsurge/internal/pricing/serve"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/settings"
 	"github.com/twinsurge/twinsurge/internal/settings/catalog"
@@ -105,6 +107,7 @@ func (c declarations) follow(ctx context.Context) {
 	n := c.node
 	var checked *settings.Cluster
 	var warned string
+	var known *register.Copy // as last read
 	for {
 		heard := n.actors.Rules.Heard()
 		select {
@@ -112,8 +115,10 @@ func (c declarations) follow(ctx context.Context) {
 			return
 		case <-time.After(timing.Report):
 		}
-		if n.actors.Rules.Heard() == heard && n.mayLackFeed() {
-			_ = c.refresh(ctx) // there is a next time
+		if n.actors.Rules.Heard() == heard && n.mayLackFeed() && !n.isLatest(ctx, known) {
+			if current, err := c.read(ctx); err == nil { // else there is a next time
+				known = &current
+			}
 		}
 		if !n.Cluster.Heard() || n.Cluster.Current() == checked {
 			continue
@@ -124,6 +129,23 @@ func (c declarations) follow(ctx context.Context) {
 			n.logger.Warn("this node follows its cluster's settings, and not its flags: " + outdated + ". Leave such a flag out, and see 'twinsurge settings'")
 		}
 	}
+}
+
+// isLatest reports whether the log confirms that the register is still the same as a copy, which may be nil.
+// The question goes by way of the caps' relays. Asking the log's leader would give it a call a second from most of the region.
+func (n *node) isLatest(ctx context.Context, known *register.Copy) bool {
+	if known == nil {
+		return false
+	}
+	read, done := serve.NewRead(n.Cluster), make(chan struct{})
+	read.AddCaps()
+	read.Done = func() { close(done) }
+	n.runtime.Post(n.Addr(actor.Reads, 0), read)
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	return read.Answers().Caps().KnownTo(0, 0, known.Digest())
 }
 
 // mayLackFeed reports whether the node is to publish no range. A publisher whose feed has stalled would only add to the log's troubles by asking.

@@ -69,9 +69,12 @@ func (r *Read) AddLease(id event.Range, steps, caps bool) {
 		n.Steps = true
 	}
 	if caps && s != register.Shard {
-		r.need(Need{Shard: register.Shard, OnlyCaps: true})
+		r.AddCaps()
 	}
 }
+
+// AddCaps asks how far the register has come, which keeps the caps.
+func (r *Read) AddCaps() { r.need(Need{Shard: register.Shard, OnlyCaps: true}) }
 
 func (r *Read) need(n Need) *Need {
 	i := slices.IndexFunc(r.needs, func(had Need) bool { return had.Shard == n.Shard && had.OnlyCaps == n.OnlyCaps })

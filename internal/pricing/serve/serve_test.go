@@ -317,3 +317,17 @@ func TestFewNodesAskAnyOneAboutTheCaps(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesWithoutRangesAreSpreadOverTheRelays(t *testing.T) {
+	const logs, nodes = 64, 320
+	p, askers := &plan.Plan{Members: make([]plan.Member, 500)}, map[string]int{}
+	for s := range logs {
+		p.Shards = append(p.Shards, plan.Shard{Nodes: []string{fmt.Sprint("a", s), fmt.Sprint("b", s), fmt.Sprint("c", s)}})
+	}
+	for i := range nodes {
+		asked := cmp.Or(RelaysOf(p, logs, fmt.Sprint("idle", i))...)
+		if askers[asked]++; askers[asked] > 3*nodes/logs {
+			t.Fatalf("too many ask %q", asked)
+		}
+	}
+}

@@ -3,6 +3,8 @@ package serve
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
@@ -70,6 +72,7 @@ func fitVoters(p *plan.Plan, s event.Shard) []string {
 }
 
 // homeLog returns the log in which a node is to hold the most leases, or else to stand by for the most.
+// A large region's nodes without ranges are spread over the logs.
 // far is false if the node deals with the caps' log anyway.
 func homeLog(p *plan.Plan, node string) (home event.Shard, far bool) {
 	weights := make([]int, len(p.Shards))
@@ -83,6 +86,9 @@ func homeLog(p *plan.Plan, node string) (home event.Shard, far bool) {
 		}
 	}
 	home = event.Shard(slices.Index(weights, slices.Max(weights)))
+	if weights[home] == 0 && len(p.Members) >= plan.RolesApartFrom {
+		home = event.Shard(xxhash.Sum64String(node) % uint64(len(weights)))
+	}
 	near := home == register.Shard || weights[register.Shard] > len(p.Ranges) || slices.Contains(p.Shards[register.Shard].Nodes, node)
 	return home, !near
 }
