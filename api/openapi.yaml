@@ -2431,6 +2431,11 @@ components:
                 keeps_twin_zones:
                     type: boolean
                     description: By an operator's order, the log has the zones that are at home in the other region. From the leader only.
+                zones_away:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ZoneAway'
+                    description: The first 100. From the leader only.
             description: One replica's view of a log shard.
         Shards:
             type: object
@@ -2606,6 +2611,30 @@ components:
                 guard:
                     type: string
                     description: The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
+                stopped_feeds:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/StoppedFeed'
+                zones_away:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/ZoneAway'
+                    description: As in ShardStatus, for all the shards.
+        StoppedFeed:
+            type: object
+            properties:
+                kind:
+                    type: string
+                since_ms:
+                    type: string
+                    description: About when it fell.
+                events_per_s:
+                    type: number
+                    format: double
+                usual_per_s:
+                    type: number
+                    format: double
+            description: A kind of event, or a signal, that has stopped or fallen sharply while others go on.
         TakeBackRequest:
             type: object
             properties:
@@ -2697,6 +2726,15 @@ components:
                         $ref: '#/components/schemas/SignalWindow'
                     description: Every signal that is declared, by name.
             description: A window covers [window_end_ms - 1000 * seconds, window_end_ms) in event time.
+        ZoneAway:
+            type: object
+            properties:
+                zone:
+                    type: string
+                    description: An H3 cell, or "east" or "west" for all zones at home there.
+                home:
+                    type: string
+            description: A zone that the other region than its home prices, after a move or a takeover.
     responses:
         Refusal:
             description: A refusal. After 429, or 503 with the reason unavailable, send the same request again.

@@ -287,7 +287,10 @@ type Status struct {
 	// All the commit times that either region has given up.
 	Gaps []*Gap `protobuf:"bytes,230,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
-	Guard         string `protobuf:"bytes,400,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard        string         `protobuf:"bytes,400,opt,name=guard,proto3" json:"guard,omitempty"`
+	StoppedFeeds []*StoppedFeed `protobuf:"bytes,680,rep,name=stopped_feeds,json=stoppedFeeds,proto3" json:"stopped_feeds,omitempty"`
+	// As in ShardStatus, for all the shards.
+	ZonesAway     []*ZoneAway `protobuf:"bytes,681,rep,name=zones_away,json=zonesAway,proto3" json:"zones_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +535,144 @@ func (x *Status) GetGuard() string {
 	return ""
 }
 
+func (x *Status) GetStoppedFeeds() []*StoppedFeed {
+	if x != nil {
+		return x.StoppedFeeds
+	}
+	return nil
+}
+
+func (x *Status) GetZonesAway() []*ZoneAway {
+	if x != nil {
+		return x.ZonesAway
+	}
+	return nil
+}
+
+// A kind of event, or a signal, that has stopped or fallen sharply while others go on.
+type StoppedFeed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// About when it fell.
+	SinceMs       int64   `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	EventsPerS    float64 `protobuf:"fixed64,3,opt,name=events_per_s,json=eventsPerS,proto3" json:"events_per_s,omitempty"`
+	UsualPerS     float64 `protobuf:"fixed64,4,opt,name=usual_per_s,json=usualPerS,proto3" json:"usual_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoppedFeed) Reset() {
+	*x = StoppedFeed{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoppedFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoppedFeed) ProtoMessage() {}
+
+func (x *StoppedFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoppedFeed.ProtoReflect.Descriptor instead.
+func (*StoppedFeed) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoppedFeed) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *StoppedFeed) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *StoppedFeed) GetEventsPerS() float64 {
+	if x != nil {
+		return x.EventsPerS
+	}
+	return 0
+}
+
+func (x *StoppedFeed) GetUsualPerS() float64 {
+	if x != nil {
+		return x.UsualPerS
+	}
+	return 0
+}
+
+// A zone that the other region than its home prices, after a move or a takeover.
+type ZoneAway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An H3 cell, or "east" or "west" for all zones at home there.
+	Zone          string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Home          string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneAway) Reset() {
+	*x = ZoneAway{}
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneAway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneAway) ProtoMessage() {}
+
+func (x *ZoneAway) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneAway.ProtoReflect.Descriptor instead.
+func (*ZoneAway) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ZoneAway) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZoneAway) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
 type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
@@ -542,7 +683,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +695,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[6]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +708,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Problem) GetWhat() string {
@@ -639,7 +780,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +792,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +805,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -878,7 +1019,7 @@ type RefusedClient struct {
 
 func (x *RefusedClient) Reset() {
 	*x = RefusedClient{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1031,7 @@ func (x *RefusedClient) String() string {
 func (*RefusedClient) ProtoMessage() {}
 
 func (x *RefusedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1044,7 @@ func (x *RefusedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedClient.ProtoReflect.Descriptor instead.
 func (*RefusedClient) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefusedClient) GetClient() string {
@@ -1081,13 +1222,15 @@ type ShardStatus struct {
 	UnfinishedMove string `protobuf:"bytes,402,opt,name=unfinished_move,json=unfinishedMove,proto3" json:"unfinished_move,omitempty"`
 	// By an operator's order, the log has the zones that are at home in the other region. From the leader only.
 	KeepsTwinZones bool `protobuf:"varint,403,opt,name=keeps_twin_zones,json=keepsTwinZones,proto3" json:"keeps_twin_zones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first 100. From the leader only.
+	ZonesAway     []*ZoneAway `protobuf:"bytes,681,rep,name=zones_away,json=zonesAway,proto3" json:"zones_away,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1242,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1255,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1668,6 +1811,13 @@ func (x *ShardStatus) GetKeepsTwinZones() bool {
 	return false
 }
 
+func (x *ShardStatus) GetZonesAway() []*ZoneAway {
+	if x != nil {
+		return x.ZonesAway
+	}
+	return nil
+}
+
 // A store that events take room in, and the client that holds the most of it, as one shard's leader judges.
 type BudgetStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1686,7 +1836,7 @@ type BudgetStatus struct {
 
 func (x *BudgetStatus) Reset() {
 	*x = BudgetStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1848,7 @@ func (x *BudgetStatus) String() string {
 func (*BudgetStatus) ProtoMessage() {}
 
 func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1861,7 @@ func (x *BudgetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetStatus.ProtoReflect.Descriptor instead.
 func (*BudgetStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BudgetStatus) GetStore() string {
@@ -1766,7 +1916,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1928,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1941,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeStatus) GetRange() uint32 {
@@ -1843,7 +1993,7 @@ type RangeCopy struct {
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2005,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[12]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2018,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeCopy) GetRange() uint32 {
@@ -1996,7 +2146,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2158,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[13]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2171,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2053,7 +2203,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2215,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[14]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2228,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type MoveZoneRequest struct {
@@ -2097,7 +2247,7 @@ type MoveZoneRequest struct {
 
 func (x *MoveZoneRequest) Reset() {
 	*x = MoveZoneRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2259,7 @@ func (x *MoveZoneRequest) String() string {
 func (*MoveZoneRequest) ProtoMessage() {}
 
 func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[15]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2272,7 @@ func (x *MoveZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneRequest.ProtoReflect.Descriptor instead.
 func (*MoveZoneRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveZoneRequest) GetZone() string {
@@ -2163,7 +2313,7 @@ type MoveZoneResponse struct {
 
 func (x *MoveZoneResponse) Reset() {
 	*x = MoveZoneResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2325,7 @@ func (x *MoveZoneResponse) String() string {
 func (*MoveZoneResponse) ProtoMessage() {}
 
 func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[16]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2338,7 @@ func (x *MoveZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveZoneResponse.ProtoReflect.Descriptor instead.
 func (*MoveZoneResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveZoneResponse) GetDone() bool {
@@ -2217,7 +2367,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2379,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[17]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2392,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeOverRequest) GetAfterTerm() uint32 {
@@ -2290,7 +2440,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2452,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[18]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2465,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TakeOverResponse) GetTerm() uint32 {
@@ -2342,7 +2492,7 @@ type ResumePricingRequest struct {
 
 func (x *ResumePricingRequest) Reset() {
 	*x = ResumePricingRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2504,7 @@ func (x *ResumePricingRequest) String() string {
 func (*ResumePricingRequest) ProtoMessage() {}
 
 func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[19]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2517,7 @@ func (x *ResumePricingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingRequest.ProtoReflect.Descriptor instead.
 func (*ResumePricingRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResumePricingRequest) GetLatestDisks() bool {
@@ -2406,7 +2556,7 @@ type ResumePricingResponse struct {
 
 func (x *ResumePricingResponse) Reset() {
 	*x = ResumePricingResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2568,7 @@ func (x *ResumePricingResponse) String() string {
 func (*ResumePricingResponse) ProtoMessage() {}
 
 func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[20]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2581,7 @@ func (x *ResumePricingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumePricingResponse.ProtoReflect.Descriptor instead.
 func (*ResumePricingResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type StartOverRequest struct {
@@ -2444,7 +2594,7 @@ type StartOverRequest struct {
 
 func (x *StartOverRequest) Reset() {
 	*x = StartOverRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2606,7 @@ func (x *StartOverRequest) String() string {
 func (*StartOverRequest) ProtoMessage() {}
 
 func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[21]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2619,7 @@ func (x *StartOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverRequest.ProtoReflect.Descriptor instead.
 func (*StartOverRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartOverRequest) GetGuard() string {
@@ -2487,7 +2637,7 @@ type StartOverResponse struct {
 
 func (x *StartOverResponse) Reset() {
 	*x = StartOverResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2649,7 @@ func (x *StartOverResponse) String() string {
 func (*StartOverResponse) ProtoMessage() {}
 
 func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[22]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2662,7 @@ func (x *StartOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOverResponse.ProtoReflect.Descriptor instead.
 func (*StartOverResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type RebuildTwinRequest struct {
@@ -2529,7 +2679,7 @@ type RebuildTwinRequest struct {
 
 func (x *RebuildTwinRequest) Reset() {
 	*x = RebuildTwinRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2691,7 @@ func (x *RebuildTwinRequest) String() string {
 func (*RebuildTwinRequest) ProtoMessage() {}
 
 func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[23]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2704,7 @@ func (x *RebuildTwinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinRequest.ProtoReflect.Descriptor instead.
 func (*RebuildTwinRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebuildTwinRequest) GetAfterTerm() uint32 {
@@ -2586,7 +2736,7 @@ type RebuildTwinResponse struct {
 
 func (x *RebuildTwinResponse) Reset() {
 	*x = RebuildTwinResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2748,7 @@ func (x *RebuildTwinResponse) String() string {
 func (*RebuildTwinResponse) ProtoMessage() {}
 
 func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[24]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2761,7 @@ func (x *RebuildTwinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildTwinResponse.ProtoReflect.Descriptor instead.
 func (*RebuildTwinResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type AbandonReplicasRequest struct {
@@ -2629,7 +2779,7 @@ type AbandonReplicasRequest struct {
 
 func (x *AbandonReplicasRequest) Reset() {
 	*x = AbandonReplicasRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2791,7 @@ func (x *AbandonReplicasRequest) String() string {
 func (*AbandonReplicasRequest) ProtoMessage() {}
 
 func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[25]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2804,7 @@ func (x *AbandonReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasRequest.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AbandonReplicasRequest) GetNodes() []string {
@@ -2693,7 +2843,7 @@ type AbandonReplicasResponse struct {
 
 func (x *AbandonReplicasResponse) Reset() {
 	*x = AbandonReplicasResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2855,7 @@ func (x *AbandonReplicasResponse) String() string {
 func (*AbandonReplicasResponse) ProtoMessage() {}
 
 func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[26]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2868,7 @@ func (x *AbandonReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonReplicasResponse.ProtoReflect.Descriptor instead.
 func (*AbandonReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type TakeBackRequest struct {
@@ -2734,7 +2884,7 @@ type TakeBackRequest struct {
 
 func (x *TakeBackRequest) Reset() {
 	*x = TakeBackRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2896,7 @@ func (x *TakeBackRequest) String() string {
 func (*TakeBackRequest) ProtoMessage() {}
 
 func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[27]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2909,7 @@ func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeBackRequest.ProtoReflect.Descriptor instead.
 func (*TakeBackRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TakeBackRequest) GetNode() string {
@@ -2795,7 +2945,7 @@ type TakeBackResponse struct {
 
 func (x *TakeBackResponse) Reset() {
 	*x = TakeBackResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2957,7 @@ func (x *TakeBackResponse) String() string {
 func (*TakeBackResponse) ProtoMessage() {}
 
 func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[28]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2970,7 @@ func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeBackResponse.ProtoReflect.Descriptor instead.
 func (*TakeBackResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TakeBackResponse) GetDone() bool {
@@ -2851,7 +3001,7 @@ type ScanRangeRequest struct {
 
 func (x *ScanRangeRequest) Reset() {
 	*x = ScanRangeRequest{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3013,7 @@ func (x *ScanRangeRequest) String() string {
 func (*ScanRangeRequest) ProtoMessage() {}
 
 func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[29]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3026,7 @@ func (x *ScanRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeRequest.ProtoReflect.Descriptor instead.
 func (*ScanRangeRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScanRangeRequest) GetRange() uint32 {
@@ -2920,7 +3070,7 @@ type ScanRangeResponse struct {
 
 func (x *ScanRangeResponse) Reset() {
 	*x = ScanRangeResponse{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3082,7 @@ func (x *ScanRangeResponse) String() string {
 func (*ScanRangeResponse) ProtoMessage() {}
 
 func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[30]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3095,7 @@ func (x *ScanRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScanRangeResponse) GetRows() []*ScanRangeResponse_Row {
@@ -2989,7 +3139,7 @@ type SetAsideLog struct {
 
 func (x *SetAsideLog) Reset() {
 	*x = SetAsideLog{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3151,7 @@ func (x *SetAsideLog) String() string {
 func (*SetAsideLog) ProtoMessage() {}
 
 func (x *SetAsideLog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[31]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3164,7 @@ func (x *SetAsideLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideLog.ProtoReflect.Descriptor instead.
 func (*SetAsideLog) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetAsideLog) GetNode() string {
@@ -3072,7 +3222,7 @@ type ScanRangeResponse_Row struct {
 
 func (x *ScanRangeResponse_Row) Reset() {
 	*x = ScanRangeResponse_Row{}
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3234,7 @@ func (x *ScanRangeResponse_Row) String() string {
 func (*ScanRangeResponse_Row) ProtoMessage() {}
 
 func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_admin_proto_msgTypes[33]
+	mi := &file_twinsurge_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3247,7 @@ func (x *ScanRangeResponse_Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRangeResponse_Row.ProtoReflect.Descriptor instead.
 func (*ScanRangeResponse_Row) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{30, 0}
+	return file_twinsurge_v1_admin_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *ScanRangeResponse_Row) GetCell() uint64 {
@@ -3135,7 +3285,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10FindTwinResponse\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x12\n" +
-	"\x10GetStatusRequest\"\xf8\b\n" +
+	"\x10GetStatusRequest\"\xf1\t\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -3170,10 +3320,22 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\awitness\x18F \x01(\tR\awitness\x12&\n" +
 	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x12&\n" +
 	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x15\n" +
-	"\x05guard\x18\x90\x03 \x01(\tR\x05guard\x1a;\n" +
+	"\x05guard\x18\x90\x03 \x01(\tR\x05guard\x12?\n" +
+	"\rstopped_feeds\x18\xa8\x05 \x03(\v2\x19.twinsurge.v1.StoppedFeedR\fstoppedFeeds\x126\n" +
+	"\n" +
+	"zones_away\x18\xa9\x05 \x03(\v2\x16.twinsurge.v1.ZoneAwayR\tzonesAway\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
+	"\vStoppedFeed\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12 \n" +
+	"\fevents_per_s\x18\x03 \x01(\x01R\n" +
+	"eventsPerS\x12\x1e\n" +
+	"\vusual_per_s\x18\x04 \x01(\x01R\tusualPerS\"2\n" +
+	"\bZoneAway\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\tR\x04home\":\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\tnext_step\x18\x02 \x01(\tR\bnextStep\"\xb2\a\n" +
@@ -3217,7 +3379,7 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1a\n" +
 	"\brefusals\x18\x03 \x01(\x04R\brefusals\x12\x17\n" +
-	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xf2\x15\n" +
+	"\alast_ms\x18\x04 \x01(\x03R\x06lastMs\"\xaa\x16\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
@@ -3307,7 +3469,9 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\bclock_ms\x18\x90\x03 \x01(\x03R\aclockMs\x12/\n" +
 	"\x13leaderless_since_ms\x18\x91\x03 \x01(\x03R\x11leaderlessSinceMs\x12(\n" +
 	"\x0funfinished_move\x18\x92\x03 \x01(\tR\x0eunfinishedMove\x12)\n" +
-	"\x10keeps_twin_zones\x18\x93\x03 \x01(\bR\x0ekeepsTwinZones\"\xa1\x01\n" +
+	"\x10keeps_twin_zones\x18\x93\x03 \x01(\bR\x0ekeepsTwinZones\x126\n" +
+	"\n" +
+	"zones_away\x18\xa9\x05 \x03(\v2\x16.twinsurge.v1.ZoneAwayR\tzonesAway\"\xa1\x01\n" +
 	"\fBudgetStatus\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x12\n" +
@@ -3450,7 +3614,7 @@ func file_twinsurge_v1_admin_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_admin_proto_rawDescData
 }
 
-var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_twinsurge_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*InitClusterRequest)(nil),      // 0: twinsurge.v1.InitClusterRequest
 	(*InitClusterResponse)(nil),     // 1: twinsurge.v1.InitClusterResponse
@@ -3458,87 +3622,92 @@ var file_twinsurge_v1_admin_proto_goTypes = []any{
 	(*FindTwinResponse)(nil),        // 3: twinsurge.v1.FindTwinResponse
 	(*GetStatusRequest)(nil),        // 4: twinsurge.v1.GetStatusRequest
 	(*Status)(nil),                  // 5: twinsurge.v1.Status
-	(*Problem)(nil),                 // 6: twinsurge.v1.Problem
-	(*NodeStatus)(nil),              // 7: twinsurge.v1.NodeStatus
-	(*RefusedClient)(nil),           // 8: twinsurge.v1.RefusedClient
-	(*ShardStatus)(nil),             // 9: twinsurge.v1.ShardStatus
-	(*BudgetStatus)(nil),            // 10: twinsurge.v1.BudgetStatus
-	(*RangeStatus)(nil),             // 11: twinsurge.v1.RangeStatus
-	(*RangeCopy)(nil),               // 12: twinsurge.v1.RangeCopy
-	(*RemoveNodeRequest)(nil),       // 13: twinsurge.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 14: twinsurge.v1.RemoveNodeResponse
-	(*MoveZoneRequest)(nil),         // 15: twinsurge.v1.MoveZoneRequest
-	(*MoveZoneResponse)(nil),        // 16: twinsurge.v1.MoveZoneResponse
-	(*TakeOverRequest)(nil),         // 17: twinsurge.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 18: twinsurge.v1.TakeOverResponse
-	(*ResumePricingRequest)(nil),    // 19: twinsurge.v1.ResumePricingRequest
-	(*ResumePricingResponse)(nil),   // 20: twinsurge.v1.ResumePricingResponse
-	(*StartOverRequest)(nil),        // 21: twinsurge.v1.StartOverRequest
-	(*StartOverResponse)(nil),       // 22: twinsurge.v1.StartOverResponse
-	(*RebuildTwinRequest)(nil),      // 23: twinsurge.v1.RebuildTwinRequest
-	(*RebuildTwinResponse)(nil),     // 24: twinsurge.v1.RebuildTwinResponse
-	(*AbandonReplicasRequest)(nil),  // 25: twinsurge.v1.AbandonReplicasRequest
-	(*AbandonReplicasResponse)(nil), // 26: twinsurge.v1.AbandonReplicasResponse
-	(*TakeBackRequest)(nil),         // 27: twinsurge.v1.TakeBackRequest
-	(*TakeBackResponse)(nil),        // 28: twinsurge.v1.TakeBackResponse
-	(*ScanRangeRequest)(nil),        // 29: twinsurge.v1.ScanRangeRequest
-	(*ScanRangeResponse)(nil),       // 30: twinsurge.v1.ScanRangeResponse
-	(*SetAsideLog)(nil),             // 31: twinsurge.v1.SetAsideLog
-	nil,                             // 32: twinsurge.v1.Status.SettingsEntry
-	(*ScanRangeResponse_Row)(nil),   // 33: twinsurge.v1.ScanRangeResponse.Row
-	(*Watermarks)(nil),              // 34: twinsurge.v1.Watermarks
-	(*Gap)(nil),                     // 35: twinsurge.v1.Gap
-	(*Shards)(nil),                  // 36: twinsurge.v1.Shards
-	(*SignalTotals)(nil),            // 37: twinsurge.v1.SignalTotals
+	(*StoppedFeed)(nil),             // 6: twinsurge.v1.StoppedFeed
+	(*ZoneAway)(nil),                // 7: twinsurge.v1.ZoneAway
+	(*Problem)(nil),                 // 8: twinsurge.v1.Problem
+	(*NodeStatus)(nil),              // 9: twinsurge.v1.NodeStatus
+	(*RefusedClient)(nil),           // 10: twinsurge.v1.RefusedClient
+	(*ShardStatus)(nil),             // 11: twinsurge.v1.ShardStatus
+	(*BudgetStatus)(nil),            // 12: twinsurge.v1.BudgetStatus
+	(*RangeStatus)(nil),             // 13: twinsurge.v1.RangeStatus
+	(*RangeCopy)(nil),               // 14: twinsurge.v1.RangeCopy
+	(*RemoveNodeRequest)(nil),       // 15: twinsurge.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 16: twinsurge.v1.RemoveNodeResponse
+	(*MoveZoneRequest)(nil),         // 17: twinsurge.v1.MoveZoneRequest
+	(*MoveZoneResponse)(nil),        // 18: twinsurge.v1.MoveZoneResponse
+	(*TakeOverRequest)(nil),         // 19: twinsurge.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 20: twinsurge.v1.TakeOverResponse
+	(*ResumePricingRequest)(nil),    // 21: twinsurge.v1.ResumePricingRequest
+	(*ResumePricingResponse)(nil),   // 22: twinsurge.v1.ResumePricingResponse
+	(*StartOverRequest)(nil),        // 23: twinsurge.v1.StartOverRequest
+	(*StartOverResponse)(nil),       // 24: twinsurge.v1.StartOverResponse
+	(*RebuildTwinRequest)(nil),      // 25: twinsurge.v1.RebuildTwinRequest
+	(*RebuildTwinResponse)(nil),     // 26: twinsurge.v1.RebuildTwinResponse
+	(*AbandonReplicasRequest)(nil),  // 27: twinsurge.v1.AbandonReplicasRequest
+	(*AbandonReplicasResponse)(nil), // 28: twinsurge.v1.AbandonReplicasResponse
+	(*TakeBackRequest)(nil),         // 29: twinsurge.v1.TakeBackRequest
+	(*TakeBackResponse)(nil),        // 30: twinsurge.v1.TakeBackResponse
+	(*ScanRangeRequest)(nil),        // 31: twinsurge.v1.ScanRangeRequest
+	(*ScanRangeResponse)(nil),       // 32: twinsurge.v1.ScanRangeResponse
+	(*SetAsideLog)(nil),             // 33: twinsurge.v1.SetAsideLog
+	nil,                             // 34: twinsurge.v1.Status.SettingsEntry
+	(*ScanRangeResponse_Row)(nil),   // 35: twinsurge.v1.ScanRangeResponse.Row
+	(*Watermarks)(nil),              // 36: twinsurge.v1.Watermarks
+	(*Gap)(nil),                     // 37: twinsurge.v1.Gap
+	(*Shards)(nil),                  // 38: twinsurge.v1.Shards
+	(*SignalTotals)(nil),            // 39: twinsurge.v1.SignalTotals
 }
 var file_twinsurge_v1_admin_proto_depIdxs = []int32{
-	6,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
-	7,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
-	9,  // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
-	11, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
-	34, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
-	32, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
-	35, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
-	8,  // 7: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
-	31, // 8: twinsurge.v1.NodeStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
-	31, // 9: twinsurge.v1.ShardStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
-	10, // 10: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
-	35, // 11: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
-	12, // 12: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
-	34, // 13: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
-	33, // 14: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
-	34, // 15: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
-	36, // 16: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
-	37, // 17: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
-	4,  // 18: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
-	0,  // 19: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
-	2,  // 20: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
-	13, // 21: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
-	15, // 22: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
-	17, // 23: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
-	19, // 24: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
-	21, // 25: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
-	23, // 26: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
-	25, // 27: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
-	27, // 28: twinsurge.v1.Admin.TakeBack:input_type -> twinsurge.v1.TakeBackRequest
-	29, // 29: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
-	5,  // 30: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
-	1,  // 31: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
-	3,  // 32: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
-	14, // 33: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
-	16, // 34: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
-	18, // 35: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
-	20, // 36: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
-	22, // 37: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
-	24, // 38: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
-	26, // 39: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
-	28, // 40: twinsurge.v1.Admin.TakeBack:output_type -> twinsurge.v1.TakeBackResponse
-	30, // 41: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 0: twinsurge.v1.Status.problems:type_name -> twinsurge.v1.Problem
+	9,  // 1: twinsurge.v1.Status.nodes:type_name -> twinsurge.v1.NodeStatus
+	11, // 2: twinsurge.v1.Status.shards:type_name -> twinsurge.v1.ShardStatus
+	13, // 3: twinsurge.v1.Status.ranges:type_name -> twinsurge.v1.RangeStatus
+	36, // 4: twinsurge.v1.Status.watermarks:type_name -> twinsurge.v1.Watermarks
+	34, // 5: twinsurge.v1.Status.settings:type_name -> twinsurge.v1.Status.SettingsEntry
+	37, // 6: twinsurge.v1.Status.gaps:type_name -> twinsurge.v1.Gap
+	6,  // 7: twinsurge.v1.Status.stopped_feeds:type_name -> twinsurge.v1.StoppedFeed
+	7,  // 8: twinsurge.v1.Status.zones_away:type_name -> twinsurge.v1.ZoneAway
+	10, // 9: twinsurge.v1.NodeStatus.refused_clients:type_name -> twinsurge.v1.RefusedClient
+	33, // 10: twinsurge.v1.NodeStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
+	33, // 11: twinsurge.v1.ShardStatus.set_aside:type_name -> twinsurge.v1.SetAsideLog
+	12, // 12: twinsurge.v1.ShardStatus.budgets:type_name -> twinsurge.v1.BudgetStatus
+	37, // 13: twinsurge.v1.ShardStatus.gaps:type_name -> twinsurge.v1.Gap
+	7,  // 14: twinsurge.v1.ShardStatus.zones_away:type_name -> twinsurge.v1.ZoneAway
+	14, // 15: twinsurge.v1.RangeStatus.copies:type_name -> twinsurge.v1.RangeCopy
+	36, // 16: twinsurge.v1.RangeCopy.watermarks:type_name -> twinsurge.v1.Watermarks
+	35, // 17: twinsurge.v1.ScanRangeResponse.rows:type_name -> twinsurge.v1.ScanRangeResponse.Row
+	36, // 18: twinsurge.v1.ScanRangeResponse.watermarks:type_name -> twinsurge.v1.Watermarks
+	38, // 19: twinsurge.v1.ScanRangeResponse.Row.shards:type_name -> twinsurge.v1.Shards
+	39, // 20: twinsurge.v1.ScanRangeResponse.Row.signal:type_name -> twinsurge.v1.SignalTotals
+	4,  // 21: twinsurge.v1.Admin.GetStatus:input_type -> twinsurge.v1.GetStatusRequest
+	0,  // 22: twinsurge.v1.Admin.InitCluster:input_type -> twinsurge.v1.InitClusterRequest
+	2,  // 23: twinsurge.v1.Admin.FindTwin:input_type -> twinsurge.v1.FindTwinRequest
+	15, // 24: twinsurge.v1.Admin.RemoveNode:input_type -> twinsurge.v1.RemoveNodeRequest
+	17, // 25: twinsurge.v1.Admin.MoveZone:input_type -> twinsurge.v1.MoveZoneRequest
+	19, // 26: twinsurge.v1.Admin.TakeOver:input_type -> twinsurge.v1.TakeOverRequest
+	21, // 27: twinsurge.v1.Admin.ResumePricing:input_type -> twinsurge.v1.ResumePricingRequest
+	23, // 28: twinsurge.v1.Admin.StartOver:input_type -> twinsurge.v1.StartOverRequest
+	25, // 29: twinsurge.v1.Admin.RebuildTwin:input_type -> twinsurge.v1.RebuildTwinRequest
+	27, // 30: twinsurge.v1.Admin.AbandonReplicas:input_type -> twinsurge.v1.AbandonReplicasRequest
+	29, // 31: twinsurge.v1.Admin.TakeBack:input_type -> twinsurge.v1.TakeBackRequest
+	31, // 32: twinsurge.v1.Admin.ScanRange:input_type -> twinsurge.v1.ScanRangeRequest
+	5,  // 33: twinsurge.v1.Admin.GetStatus:output_type -> twinsurge.v1.Status
+	1,  // 34: twinsurge.v1.Admin.InitCluster:output_type -> twinsurge.v1.InitClusterResponse
+	3,  // 35: twinsurge.v1.Admin.FindTwin:output_type -> twinsurge.v1.FindTwinResponse
+	16, // 36: twinsurge.v1.Admin.RemoveNode:output_type -> twinsurge.v1.RemoveNodeResponse
+	18, // 37: twinsurge.v1.Admin.MoveZone:output_type -> twinsurge.v1.MoveZoneResponse
+	20, // 38: twinsurge.v1.Admin.TakeOver:output_type -> twinsurge.v1.TakeOverResponse
+	22, // 39: twinsurge.v1.Admin.ResumePricing:output_type -> twinsurge.v1.ResumePricingResponse
+	24, // 40: twinsurge.v1.Admin.StartOver:output_type -> twinsurge.v1.StartOverResponse
+	26, // 41: twinsurge.v1.Admin.RebuildTwin:output_type -> twinsurge.v1.RebuildTwinResponse
+	28, // 42: twinsurge.v1.Admin.AbandonReplicas:output_type -> twinsurge.v1.AbandonReplicasResponse
+	30, // 43: twinsurge.v1.Admin.TakeBack:output_type -> twinsurge.v1.TakeBackResponse
+	32, // 44: twinsurge.v1.Admin.ScanRange:output_type -> twinsurge.v1.ScanRangeResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_admin_proto_init() }
@@ -3547,15 +3716,15 @@ func file_twinsurge_v1_admin_proto_init() {
 		return
 	}
 	file_twinsurge_v1_surge_proto_init()
-	file_twinsurge_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_twinsurge_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
+	file_twinsurge_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_admin_proto_rawDesc), len(file_twinsurge_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

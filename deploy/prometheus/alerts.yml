@@ -3,6 +3,27 @@
 groups:
   - name: twinsurge
     rules:
+      - alert: TwinsurgeFeedFell
+        expr: max by (kind) (twinsurge_feed_stopped) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.kind }} events have stopped or fallen sharply while other kinds go on, so prices may be wrong. 'twinsurge cap set 1.0' turns surge off."
+          runbook: docs/guides/runbook.md#prices-are-wrong
+
+      # Each region counts the cells of both, so the higher count holds while one restarts.
+      - record: twinsurge:cells_surging
+        expr: |
+          max(sum by (region) (twinsurge_cells_priced{at_most="+Inf"} - ignoring (at_most) twinsurge_cells_priced{at_most="1.2"})
+            and sum by (region) (twinsurge_range_leases) == max by (region) (twinsurge_cluster_ranges))
+
+      - alert: TwinsurgeManyCellsSurge
+        expr: twinsurge:cells_surging > 50 + 2 * max_over_time(twinsurge:cells_surging[10m] offset 5m)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} cells are priced above 1.2, over twice as many as five minutes ago. Unless demand explains that, look for a feed that has stopped."
+          runbook: docs/guides/runbook.md#prices-are-wrong
+
       - alert: TwinsurgeNodeDown
         expr: up{job="twinsurge"} == 0
         for: 5m
@@ -165,6 +186,21 @@ groups:
         annotations:
           summary: "A sender gave one identity to two events, and both were counted. 'twinsurge status' names its source."
           runbook: docs/guides/runbook.md#an-identity-clash
+
+      - alert: TwinsurgeZonesAwayFromHome
+        expr: max by (region) (twinsurge_shard_region_away) == 1
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "One region has priced all the zones for hours, so in a cut the other could price none. 'twinsurge status' says how to move them back."
+          runbook: docs/concepts/zones.md
+
+      - alert: TwinsurgeAuditLinesLost
+        expr: increase(twinsurge_audit_lines_lost_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has made changes that have no audit line. Mend whatever reads its standard error."
+          runbook: docs/guides/security.md#the-audit-trail
 
       - alert: TwinsurgeCertificateExpiring
         expr: twinsurge_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -148,3 +148,75 @@ tests:
             exp_annotations:
               summary: "west has no room left for cells, so every client that needs more is refused. Add nodes."
               runbook: docs/guides/runbook.md#a-budget-is-running-out
+
+  - name: a stopped feed pages at once, by its kind, and only once across a failover
+    interval: 15s
+    input_series:
+      - {series: 'twinsurge_feed_stopped{region="east",node="east-1",kind="DRIVER_AVAILABLE"}', values: 0 0 1 1 0 0 0}
+      - {series: 'twinsurge_feed_stopped{region="east",node="east-2",kind="DRIVER_AVAILABLE"}', values: 0 0 0 0 1 1 0}
+      - {series: 'twinsurge_feed_stopped{region="west",node="west-1",kind="DRIVER_AVAILABLE"}', values: 0 0 1 1 1 1 0}
+      - {series: 'twinsurge_feed_stopped{region="east",node="east-1",kind="RIDE_REQUEST"}', values: 0x6}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: TwinsurgeFeedFell}
+      - eval_time: 30s
+        alertname: TwinsurgeFeedFell
+        exp_alerts: &drivers
+          - exp_labels: {kind: DRIVER_AVAILABLE, severity: page}
+            exp_annotations:
+              summary: "DRIVER_AVAILABLE events have stopped or fallen sharply while other kinds go on, so prices may be wrong. 'twinsurge cap set 1.0' turns surge off."
+              runbook: docs/guides/runbook.md#prices-are-wrong
+      - {eval_time: 75s, alertname: TwinsurgeFeedFell, exp_alerts: *drivers}
+      - {eval_time: 90s, alertname: TwinsurgeFeedFell}
+
+  - name: a sudden rise in surging cells pages once for both regions
+    interval: 1m
+    input_series:
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="1.2"}', values: 990x20 783x20}
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="+Inf"}', values: 1000x41}
+      - {series: 'twinsurge_range_leases{region="east",node="east-1"}', values: 64x60}
+      - {series: 'twinsurge_cluster_ranges{region="east",node="east-1"}', values: 64x60}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="1.2"}', values: 990x20 783x20}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="+Inf"}', values: 1000x41}
+      - {series: 'twinsurge_range_leases{region="west",node="west-1"}', values: 64x60}
+      - {series: 'twinsurge_cluster_ranges{region="west",node="west-1"}', values: 64x60}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TwinsurgeManyCellsSurge}
+      - eval_time: 22m
+        alertname: TwinsurgeManyCellsSurge
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "217 cells are priced above 1.2, over twice as many as five minutes ago. Unless demand explains that, look for a feed that has stopped."
+              runbook: docs/guides/runbook.md#prices-are-wrong
+
+  - name: a rush that builds up slowly pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="1.2"}', values: 5000x10 5000-10x50}
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="+Inf"}', values: 5100x61}
+      - {series: 'twinsurge_range_leases{region="east",node="east-1"}', values: 64x60}
+      - {series: 'twinsurge_cluster_ranges{region="east",node="east-1"}', values: 64x60}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="1.2"}', values: 5000x10 5000-10x50}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="+Inf"}', values: 5100x61}
+      - {series: 'twinsurge_range_leases{region="west",node="west-1"}', values: 64x60}
+      - {series: 'twinsurge_cluster_ranges{region="west",node="west-1"}', values: 64x60}
+    alert_rule_test:
+      - {eval_time: 17m, alertname: TwinsurgeManyCellsSurge}
+      - {eval_time: 25m, alertname: TwinsurgeManyCellsSurge}
+      - {eval_time: 50m, alertname: TwinsurgeManyCellsSurge}
+
+  - name: prices that return after an outage page nobody
+    interval: 1m
+    input_series:
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="1.2"}', values: 500x10 0x20 500x20}
+      - {series: 'twinsurge_cells_priced{region="east",node="east-1",at_most="+Inf"}', values: 1000x10 0x20 1000x20}
+      - {series: 'twinsurge_range_leases{region="east",node="east-1"}', values: 64x10 0x20 64x20}
+      - {series: 'twinsurge_cluster_ranges{region="east",node="east-1"}', values: 64x60}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="1.2"}', values: 500x10 0x20 500x20}
+      - {series: 'twinsurge_cells_priced{region="west",node="west-1",at_most="+Inf"}', values: 1000x10 0x20 1000x20}
+      - {series: 'twinsurge_range_leases{region="west",node="west-1"}', values: 64x10 0x20 64x20}
+      - {series: 'twinsurge_cluster_ranges{region="west",node="west-1"}', values: 64x60}
+    alert_rule_test:
+      - {eval_time: 33m, alertname: TwinsurgeManyCellsSurge}
+      - {eval_time: 36m, alertname: TwinsurgeManyCellsSurge}
+      - {eval_time: 45m, alertname: TwinsurgeManyCellsSurge}

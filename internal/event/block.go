@@ -198,13 +198,15 @@ func openBlock(block []byte, buf *[]byte) (int, column.Reader) {
 	if err != nil {
 		return 0, column.Reader{Bad: true}
 	}
-	if cap(block)-len(block) < column.Overread {
+	if lacksRoom(block) {
 		*buf = append(slices.Grow((*buf)[:0], len(block)+column.Overread), block...)
 		block = *buf
 	}
 	_, size := binary.Uvarint(block)
 	return n, column.Reader{Rest: block[size:]}
 }
+
+func lacksRoom(block []byte) bool { return cap(block)-len(block) < column.Overread }
 
 // CheckBlock returns the error that DecodeBlock would.
 func CheckBlock(block []byte) error {

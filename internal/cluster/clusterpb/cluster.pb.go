@@ -1431,7 +1431,9 @@ type InspectResponse struct {
 	// From the planner: the region is on empty directories, and its twin has data.
 	AwaitsRefill bool `protobuf:"varint,9,opt,name=awaits_refill,json=awaitsRefill,proto3" json:"awaits_refill,omitempty"`
 	// From the planner: a node of the other region that called lately.
-	TwinAddr      string `protobuf:"bytes,10,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
+	TwinAddr string `protobuf:"bytes,10,opt,name=twin_addr,json=twinAddr,proto3" json:"twin_addr,omitempty"`
+	// Of the node's log replicas, unless it gives all the planner's reports.
+	Arrivals      []*Arrivals `protobuf:"bytes,30,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,74 @@ func (x *InspectResponse) GetTwinAddr() string {
 	return ""
 }
 
+func (x *InspectResponse) GetArrivals() []*Arrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// Arrivals counts the live events that a log replica has applied lately: see package arrivals.
+type Arrivals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Own           *Arrivals_History      `protobuf:"bytes,2,opt,name=own,proto3" json:"own,omitempty"`
+	Twin          *Arrivals_History      `protobuf:"bytes,3,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals) Reset() {
+	*x = Arrivals{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals) ProtoMessage() {}
+
+func (x *Arrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
+func (*Arrivals) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Arrivals) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Arrivals) GetOwn() *Arrivals_History {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Arrivals) GetTwin() *Arrivals_History {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
+}
+
 type RemoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Sender                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1550,7 +1620,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1632,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[18]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1645,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveRequest) GetFrom() *Sender {
@@ -1622,7 +1692,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1704,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[19]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1717,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{19}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveResponse) GetDelta() *Delta {
@@ -1669,7 +1739,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1751,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[20]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1764,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{20}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stamp) GetLineage() uint64 {
@@ -1743,7 +1813,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1825,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[21]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1838,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{21}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delta) GetBase() *Stamp {
@@ -1885,7 +1955,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1967,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[22]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1980,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{22}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetName() string {
@@ -2030,7 +2100,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2112,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[23]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2125,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{23}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -2099,7 +2169,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[24]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{24}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Range) GetIndex() uint32 {
@@ -2174,7 +2244,7 @@ type CachedView struct {
 
 func (x *CachedView) Reset() {
 	*x = CachedView{}
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2256,7 @@ func (x *CachedView) String() string {
 func (*CachedView) ProtoMessage() {}
 
 func (x *CachedView) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[25]
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2269,7 @@ func (x *CachedView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedView.ProtoReflect.Descriptor instead.
 func (*CachedView) Descriptor() ([]byte, []int) {
-	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{25}
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CachedView) GetOwner() *Sender {
@@ -2219,6 +2289,120 @@ func (x *CachedView) GetLocal() *Delta {
 func (x *CachedView) GetTwin() *Delta {
 	if x != nil {
 		return x.Twin
+	}
+	return nil
+}
+
+type Arrivals_Kind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Each begins with the 5 s or the minute that holds closed_ms, and goes back. Zeros at the end are left out.
+	Steps         []uint64 `protobuf:"varint,2,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	Minutes       []uint64 `protobuf:"varint,3,rep,packed,name=minutes,proto3" json:"minutes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals_Kind) Reset() {
+	*x = Arrivals_Kind{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals_Kind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals_Kind) ProtoMessage() {}
+
+func (x *Arrivals_Kind) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals_Kind.ProtoReflect.Descriptor instead.
+func (*Arrivals_Kind) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *Arrivals_Kind) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Arrivals_Kind) GetSteps() []uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Arrivals_Kind) GetMinutes() []uint64 {
+	if x != nil {
+		return x.Minutes
+	}
+	return nil
+}
+
+// By the commit times of the region that accepted the events.
+type Arrivals_History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClosedMs      int64                  `protobuf:"varint,1,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
+	Kinds         []*Arrivals_Kind       `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals_History) Reset() {
+	*x = Arrivals_History{}
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals_History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals_History) ProtoMessage() {}
+
+func (x *Arrivals_History) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_cluster_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals_History.ProtoReflect.Descriptor instead.
+func (*Arrivals_History) Descriptor() ([]byte, []int) {
+	return file_twinsurge_cluster_cluster_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *Arrivals_History) GetClosedMs() int64 {
+	if x != nil {
+		return x.ClosedMs
+	}
+	return 0
+}
+
+func (x *Arrivals_History) GetKinds() []*Arrivals_Kind {
+	if x != nil {
+		return x.Kinds
 	}
 	return nil
 }
@@ -2339,7 +2523,7 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\x04twin\x18\x03 \x01(\v2\x18.twinsurge.cluster.StampR\x04twin\"Q\n" +
 	"\x0eInspectRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\xe7\x03\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"\xa0\x04\n" +
 	"\x0fInspectResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.twinsurge.cluster.ReportR\areports\x12\x18\n" +
 	"\aplanner\x18\x02 \x01(\tR\aplanner\x12\x1d\n" +
@@ -2352,10 +2536,22 @@ const file_twinsurge_cluster_cluster_proto_rawDesc = "" +
 	"\tlog_addrs\x18\a \x03(\tR\blogAddrs\x12#\n" +
 	"\rawaits_refill\x18\t \x01(\bR\fawaitsRefill\x12\x1b\n" +
 	"\ttwin_addr\x18\n" +
-	" \x01(\tR\btwinAddr\x1a;\n" +
+	" \x01(\tR\btwinAddr\x127\n" +
+	"\barrivals\x18\x1e \x03(\v2\x1b.twinsurge.cluster.ArrivalsR\barrivals\x1a;\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\b\x10\t\"\xbc\x02\n" +
+	"\bArrivals\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
+	"\x03own\x18\x02 \x01(\v2#.twinsurge.cluster.Arrivals.HistoryR\x03own\x127\n" +
+	"\x04twin\x18\x03 \x01(\v2#.twinsurge.cluster.Arrivals.HistoryR\x04twin\x1aJ\n" +
+	"\x04Kind\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
+	"\x05steps\x18\x02 \x03(\x04R\x05steps\x12\x18\n" +
+	"\aminutes\x18\x03 \x03(\x04R\aminutes\x1a^\n" +
+	"\aHistory\x12\x1b\n" +
+	"\tclosed_ms\x18\x01 \x01(\x03R\bclosedMs\x126\n" +
+	"\x05kinds\x18\x02 \x03(\v2 .twinsurge.cluster.Arrivals.KindR\x05kinds\"\xc2\x01\n" +
 	"\rRemoveRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.twinsurge.cluster.SenderR\x04from\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -2452,108 +2648,115 @@ func file_twinsurge_cluster_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsurge_cluster_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_twinsurge_cluster_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_twinsurge_cluster_cluster_proto_goTypes = []any{
-	(Order)(0),              // 0: twinsurge.cluster.Order
-	(Stage)(0),              // 1: twinsurge.cluster.Stage
-	(*ProbeRequest)(nil),    // 2: twinsurge.cluster.ProbeRequest
-	(*ProbeResponse)(nil),   // 3: twinsurge.cluster.ProbeResponse
-	(*DialFailure)(nil),     // 4: twinsurge.cluster.DialFailure
-	(*FoundRequest)(nil),    // 5: twinsurge.cluster.FoundRequest
-	(*FoundResponse)(nil),   // 6: twinsurge.cluster.FoundResponse
-	(*Declaration)(nil),     // 7: twinsurge.cluster.Declaration
-	(*Sender)(nil),          // 8: twinsurge.cluster.Sender
-	(*Planner)(nil),         // 9: twinsurge.cluster.Planner
-	(*Generation)(nil),      // 10: twinsurge.cluster.Generation
-	(*HelloRequest)(nil),    // 11: twinsurge.cluster.HelloRequest
-	(*HelloResponse)(nil),   // 12: twinsurge.cluster.HelloResponse
-	(*Report)(nil),          // 13: twinsurge.cluster.Report
-	(*SyncRequest)(nil),     // 14: twinsurge.cluster.SyncRequest
-	(*SyncResponse)(nil),    // 15: twinsurge.cluster.SyncResponse
-	(*FetchRequest)(nil),    // 16: twinsurge.cluster.FetchRequest
-	(*FetchResponse)(nil),   // 17: twinsurge.cluster.FetchResponse
-	(*InspectRequest)(nil),  // 18: twinsurge.cluster.InspectRequest
-	(*InspectResponse)(nil), // 19: twinsurge.cluster.InspectResponse
-	(*RemoveRequest)(nil),   // 20: twinsurge.cluster.RemoveRequest
-	(*RemoveResponse)(nil),  // 21: twinsurge.cluster.RemoveResponse
-	(*Stamp)(nil),           // 22: twinsurge.cluster.Stamp
-	(*Delta)(nil),           // 23: twinsurge.cluster.Delta
-	(*Member)(nil),          // 24: twinsurge.cluster.Member
-	(*Shard)(nil),           // 25: twinsurge.cluster.Shard
-	(*Range)(nil),           // 26: twinsurge.cluster.Range
-	(*CachedView)(nil),      // 27: twinsurge.cluster.CachedView
-	nil,                     // 28: twinsurge.cluster.Declaration.InsistedEntry
-	nil,                     // 29: twinsurge.cluster.SyncResponse.EtcdPeersEntry
-	nil,                     // 30: twinsurge.cluster.InspectResponse.DisputesEntry
-	(*v1.NodeStatus)(nil),   // 31: twinsurge.v1.NodeStatus
-	(*v1.ShardStatus)(nil),  // 32: twinsurge.v1.ShardStatus
-	(*v1.RangeCopy)(nil),    // 33: twinsurge.v1.RangeCopy
-	(*v1.Problem)(nil),      // 34: twinsurge.v1.Problem
+	(Order)(0),               // 0: twinsurge.cluster.Order
+	(Stage)(0),               // 1: twinsurge.cluster.Stage
+	(*ProbeRequest)(nil),     // 2: twinsurge.cluster.ProbeRequest
+	(*ProbeResponse)(nil),    // 3: twinsurge.cluster.ProbeResponse
+	(*DialFailure)(nil),      // 4: twinsurge.cluster.DialFailure
+	(*FoundRequest)(nil),     // 5: twinsurge.cluster.FoundRequest
+	(*FoundResponse)(nil),    // 6: twinsurge.cluster.FoundResponse
+	(*Declaration)(nil),      // 7: twinsurge.cluster.Declaration
+	(*Sender)(nil),           // 8: twinsurge.cluster.Sender
+	(*Planner)(nil),          // 9: twinsurge.cluster.Planner
+	(*Generation)(nil),       // 10: twinsurge.cluster.Generation
+	(*HelloRequest)(nil),     // 11: twinsurge.cluster.HelloRequest
+	(*HelloResponse)(nil),    // 12: twinsurge.cluster.HelloResponse
+	(*Report)(nil),           // 13: twinsurge.cluster.Report
+	(*SyncRequest)(nil),      // 14: twinsurge.cluster.SyncRequest
+	(*SyncResponse)(nil),     // 15: twinsurge.cluster.SyncResponse
+	(*FetchRequest)(nil),     // 16: twinsurge.cluster.FetchRequest
+	(*FetchResponse)(nil),    // 17: twinsurge.cluster.FetchResponse
+	(*InspectRequest)(nil),   // 18: twinsurge.cluster.InspectRequest
+	(*InspectResponse)(nil),  // 19: twinsurge.cluster.InspectResponse
+	(*Arrivals)(nil),         // 20: twinsurge.cluster.Arrivals
+	(*RemoveRequest)(nil),    // 21: twinsurge.cluster.RemoveRequest
+	(*RemoveResponse)(nil),   // 22: twinsurge.cluster.RemoveResponse
+	(*Stamp)(nil),            // 23: twinsurge.cluster.Stamp
+	(*Delta)(nil),            // 24: twinsurge.cluster.Delta
+	(*Member)(nil),           // 25: twinsurge.cluster.Member
+	(*Shard)(nil),            // 26: twinsurge.cluster.Shard
+	(*Range)(nil),            // 27: twinsurge.cluster.Range
+	(*CachedView)(nil),       // 28: twinsurge.cluster.CachedView
+	nil,                      // 29: twinsurge.cluster.Declaration.InsistedEntry
+	nil,                      // 30: twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	nil,                      // 31: twinsurge.cluster.InspectResponse.DisputesEntry
+	(*Arrivals_Kind)(nil),    // 32: twinsurge.cluster.Arrivals.Kind
+	(*Arrivals_History)(nil), // 33: twinsurge.cluster.Arrivals.History
+	(*v1.NodeStatus)(nil),    // 34: twinsurge.v1.NodeStatus
+	(*v1.ShardStatus)(nil),   // 35: twinsurge.v1.ShardStatus
+	(*v1.RangeCopy)(nil),     // 36: twinsurge.v1.RangeCopy
+	(*v1.Problem)(nil),       // 37: twinsurge.v1.Problem
 }
 var file_twinsurge_cluster_cluster_proto_depIdxs = []int32{
 	8,  // 0: twinsurge.cluster.ProbeRequest.from:type_name -> twinsurge.cluster.Sender
 	8,  // 1: twinsurge.cluster.FoundRequest.from:type_name -> twinsurge.cluster.Sender
 	0,  // 2: twinsurge.cluster.FoundRequest.order:type_name -> twinsurge.cluster.Order
 	1,  // 3: twinsurge.cluster.FoundResponse.stage:type_name -> twinsurge.cluster.Stage
-	24, // 4: twinsurge.cluster.FoundResponse.twin_members:type_name -> twinsurge.cluster.Member
-	28, // 5: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
+	25, // 4: twinsurge.cluster.FoundResponse.twin_members:type_name -> twinsurge.cluster.Member
+	29, // 5: twinsurge.cluster.Declaration.insisted:type_name -> twinsurge.cluster.Declaration.InsistedEntry
 	10, // 6: twinsurge.cluster.Planner.generation:type_name -> twinsurge.cluster.Generation
 	8,  // 7: twinsurge.cluster.HelloRequest.from:type_name -> twinsurge.cluster.Sender
 	9,  // 8: twinsurge.cluster.HelloRequest.planner:type_name -> twinsurge.cluster.Planner
 	9,  // 9: twinsurge.cluster.HelloResponse.planner:type_name -> twinsurge.cluster.Planner
-	24, // 10: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
-	31, // 11: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
-	32, // 12: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
-	33, // 13: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
+	25, // 10: twinsurge.cluster.Report.member:type_name -> twinsurge.cluster.Member
+	34, // 11: twinsurge.cluster.Report.node:type_name -> twinsurge.v1.NodeStatus
+	35, // 12: twinsurge.cluster.Report.shards:type_name -> twinsurge.v1.ShardStatus
+	36, // 13: twinsurge.cluster.Report.ranges:type_name -> twinsurge.v1.RangeCopy
 	4,  // 14: twinsurge.cluster.Report.dial_failures:type_name -> twinsurge.cluster.DialFailure
 	8,  // 15: twinsurge.cluster.SyncRequest.from:type_name -> twinsurge.cluster.Sender
 	13, // 16: twinsurge.cluster.SyncRequest.report:type_name -> twinsurge.cluster.Report
-	22, // 17: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
-	22, // 18: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
+	23, // 17: twinsurge.cluster.SyncRequest.local:type_name -> twinsurge.cluster.Stamp
+	23, // 18: twinsurge.cluster.SyncRequest.twin:type_name -> twinsurge.cluster.Stamp
 	9,  // 19: twinsurge.cluster.SyncResponse.planner:type_name -> twinsurge.cluster.Planner
-	23, // 20: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
-	23, // 21: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
-	29, // 22: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
+	24, // 20: twinsurge.cluster.SyncResponse.local:type_name -> twinsurge.cluster.Delta
+	24, // 21: twinsurge.cluster.SyncResponse.twin:type_name -> twinsurge.cluster.Delta
+	30, // 22: twinsurge.cluster.SyncResponse.etcd_peers:type_name -> twinsurge.cluster.SyncResponse.EtcdPeersEntry
 	8,  // 23: twinsurge.cluster.FetchRequest.from:type_name -> twinsurge.cluster.Sender
-	22, // 24: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
-	23, // 25: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
-	22, // 26: twinsurge.cluster.FetchResponse.twin:type_name -> twinsurge.cluster.Stamp
+	23, // 24: twinsurge.cluster.FetchRequest.have:type_name -> twinsurge.cluster.Stamp
+	24, // 25: twinsurge.cluster.FetchResponse.delta:type_name -> twinsurge.cluster.Delta
+	23, // 26: twinsurge.cluster.FetchResponse.twin:type_name -> twinsurge.cluster.Stamp
 	8,  // 27: twinsurge.cluster.InspectRequest.from:type_name -> twinsurge.cluster.Sender
 	13, // 28: twinsurge.cluster.InspectResponse.reports:type_name -> twinsurge.cluster.Report
-	34, // 29: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
-	30, // 30: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
-	8,  // 31: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
-	22, // 32: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
-	23, // 33: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
-	22, // 34: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
-	22, // 35: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
-	24, // 36: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
-	25, // 37: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
-	26, // 38: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
-	8,  // 39: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
-	23, // 40: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
-	23, // 41: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
-	11, // 42: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
-	14, // 43: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
-	16, // 44: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
-	18, // 45: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
-	20, // 46: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
-	7,  // 47: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
-	5,  // 48: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
-	2,  // 49: twinsurge.cluster.Coordinator.Probe:input_type -> twinsurge.cluster.ProbeRequest
-	12, // 50: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
-	15, // 51: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
-	17, // 52: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
-	19, // 53: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
-	21, // 54: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
-	7,  // 55: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
-	6,  // 56: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
-	3,  // 57: twinsurge.cluster.Coordinator.Probe:output_type -> twinsurge.cluster.ProbeResponse
-	50, // [50:58] is the sub-list for method output_type
-	42, // [42:50] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 29: twinsurge.cluster.InspectResponse.problems:type_name -> twinsurge.v1.Problem
+	31, // 30: twinsurge.cluster.InspectResponse.disputes:type_name -> twinsurge.cluster.InspectResponse.DisputesEntry
+	20, // 31: twinsurge.cluster.InspectResponse.arrivals:type_name -> twinsurge.cluster.Arrivals
+	33, // 32: twinsurge.cluster.Arrivals.own:type_name -> twinsurge.cluster.Arrivals.History
+	33, // 33: twinsurge.cluster.Arrivals.twin:type_name -> twinsurge.cluster.Arrivals.History
+	8,  // 34: twinsurge.cluster.RemoveRequest.from:type_name -> twinsurge.cluster.Sender
+	23, // 35: twinsurge.cluster.RemoveRequest.have:type_name -> twinsurge.cluster.Stamp
+	24, // 36: twinsurge.cluster.RemoveResponse.delta:type_name -> twinsurge.cluster.Delta
+	23, // 37: twinsurge.cluster.Delta.base:type_name -> twinsurge.cluster.Stamp
+	23, // 38: twinsurge.cluster.Delta.result:type_name -> twinsurge.cluster.Stamp
+	25, // 39: twinsurge.cluster.Delta.members:type_name -> twinsurge.cluster.Member
+	26, // 40: twinsurge.cluster.Delta.shards:type_name -> twinsurge.cluster.Shard
+	27, // 41: twinsurge.cluster.Delta.ranges:type_name -> twinsurge.cluster.Range
+	8,  // 42: twinsurge.cluster.CachedView.owner:type_name -> twinsurge.cluster.Sender
+	24, // 43: twinsurge.cluster.CachedView.local:type_name -> twinsurge.cluster.Delta
+	24, // 44: twinsurge.cluster.CachedView.twin:type_name -> twinsurge.cluster.Delta
+	32, // 45: twinsurge.cluster.Arrivals.History.kinds:type_name -> twinsurge.cluster.Arrivals.Kind
+	11, // 46: twinsurge.cluster.Coordinator.Hello:input_type -> twinsurge.cluster.HelloRequest
+	14, // 47: twinsurge.cluster.Coordinator.Sync:input_type -> twinsurge.cluster.SyncRequest
+	16, // 48: twinsurge.cluster.Coordinator.Fetch:input_type -> twinsurge.cluster.FetchRequest
+	18, // 49: twinsurge.cluster.Coordinator.Inspect:input_type -> twinsurge.cluster.InspectRequest
+	21, // 50: twinsurge.cluster.Coordinator.Remove:input_type -> twinsurge.cluster.RemoveRequest
+	7,  // 51: twinsurge.cluster.Coordinator.Compare:input_type -> twinsurge.cluster.Declaration
+	5,  // 52: twinsurge.cluster.Coordinator.Found:input_type -> twinsurge.cluster.FoundRequest
+	2,  // 53: twinsurge.cluster.Coordinator.Probe:input_type -> twinsurge.cluster.ProbeRequest
+	12, // 54: twinsurge.cluster.Coordinator.Hello:output_type -> twinsurge.cluster.HelloResponse
+	15, // 55: twinsurge.cluster.Coordinator.Sync:output_type -> twinsurge.cluster.SyncResponse
+	17, // 56: twinsurge.cluster.Coordinator.Fetch:output_type -> twinsurge.cluster.FetchResponse
+	19, // 57: twinsurge.cluster.Coordinator.Inspect:output_type -> twinsurge.cluster.InspectResponse
+	22, // 58: twinsurge.cluster.Coordinator.Remove:output_type -> twinsurge.cluster.RemoveResponse
+	7,  // 59: twinsurge.cluster.Coordinator.Compare:output_type -> twinsurge.cluster.Declaration
+	6,  // 60: twinsurge.cluster.Coordinator.Found:output_type -> twinsurge.cluster.FoundResponse
+	3,  // 61: twinsurge.cluster.Coordinator.Probe:output_type -> twinsurge.cluster.ProbeResponse
+	54, // [54:62] is the sub-list for method output_type
+	46, // [46:54] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_cluster_cluster_proto_init() }
@@ -2568,7 +2771,7 @@ func file_twinsurge_cluster_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_cluster_cluster_proto_rawDesc), len(file_twinsurge_cluster_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

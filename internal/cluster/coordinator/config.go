@@ -80,6 +80,8 @@ type Config struct {
 	// any goroutine, also before the first view. The coordinator keeps what it
 	// returns, and fills in the names, addresses, roles, up and draining.
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
+	// Arrivals returns what the node's log replicas have counted. It may be nil.
+	Arrivals func() []*pb.Arrivals
 
 	// OnView is called by Run, one call at a time: at once if a view is cached,
 	// and after each change. View.Local is never nil, but may not list this

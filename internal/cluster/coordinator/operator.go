@@ -53,10 +53,11 @@ func (c *Coordinator) assess(ctx context.Context) *apiv1.Status {
 func (c *Coordinator) gatherFacts(ctx context.Context) health.Facts {
 	local := c.local.latest()
 	facts := health.Facts{Region: c.cfg.Region, Node: c.self.Name, URL: c.cfg.Self.URL, Plan: local.plan, Reports: map[string]*pb.Report{}, ReplaceAfter: c.cfg.ReplaceAfter,
-		Settings: c.cfg.Cluster.Current().Values(), Disputes: map[string]string{}}
+		Settings: c.cfg.Cluster.Current().Values(), Signals: c.cfg.Cluster.Current().Signals, Disputes: map[string]string{}}
 	for _, reply := range c.inspectRegion(ctx, local) {
 		facts.Strangers = append(facts.Strangers, reply.GetStrangers()...)
 		facts.OtherVersions = append(facts.OtherVersions, reply.GetOtherVersions()...)
+		facts.Arrivals = append(facts.Arrivals, reply.GetArrivals()...)
 		facts.AwaitsRefill = facts.AwaitsRefill || reply.GetAwaitsRefill()
 		for _, r := range reply.GetReports() {
 			facts.Reports[r.GetMember().GetName()] = r
@@ -65,6 +66,9 @@ func (c *Coordinator) gatherFacts(ctx context.Context) health.Facts {
 		if reply.GetPlanner() != "" {
 			facts.Planner, facts.SettledAt, facts.Problems = reply.Planner, reply.SettledAt, reply.Problems
 		}
+	}
+	if facts.Arrivals == nil && len(local.members()) > askEveryone {
+		facts.Arrivals = c.leadersArrivals(ctx, local.members(), facts.Reports)
 	}
 	if len(facts.Reports) < len(local.members()) && len(local.members()) <= askEveryone && facts.Planner != "" {
 		c.addUnreachable(ctx, facts.Reports)

@@ -151,6 +151,9 @@ func (c *Coordinator) inspect(all bool) *pb.InspectResponse {
 		}
 	} else {
 		reply.Reports = []*pb.Report{c.report()}
+		if c.cfg.Arrivals != nil {
+			reply.Arrivals = c.cfg.Arrivals()
+		}
 	}
 	if t != nil {
 		if t.etcdIsShort() {

@@ -33,6 +33,8 @@ type Facts struct {
 	Plan         *plan.Plan            // nil if it has none
 	Reports      map[string]*pb.Report // of the nodes that answered
 	Settings     map[string]string
+	Signals      event.Signals
+	Arrivals     []*pb.Arrivals    // of the log replicas that answered
 	Disputes     map[string]string // how the settings of nodes that were lately turned away differ, by their names
 
 	Cluster       string   // its name

@@ -65,6 +65,7 @@ func (a *assessment) findProblems() {
 		a.checkExposure()
 		a.checkSaved()
 		a.checkLag()
+		a.checkFeeds()
 		a.checkBudgets()
 		a.checkClashes()
 		a.checkPolicy()
@@ -85,6 +86,7 @@ func (a *assessment) findProblems() {
 	a.checkDials()
 	a.checkFailures()
 	a.checkOutdatedFlags()
+	a.checkZonesAway()
 }
 
 func (a *assessment) add(s severity, what, nextStep string) {

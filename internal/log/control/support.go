@@ -120,8 +120,23 @@ func (o *Ownership) Describe(status *apiv1.ShardStatus, s Standing) {
 	status.Witness = o.support.State(table, o.Uptime())
 	status.BorrowedZones = table.Borrowed()
 	status.KeepsTwinZones = !table.Borrowed() && table.Owner(zone.AllOf(o.Region.Twin())) == o.Region
+	status.ZonesAway = describeAway(table)
 	status.Unsupported = o.support.Left(table, o.Uptime()) == 0 && !s.Dormant
 	if o.config.HasWitness && s.Dormant { // the witness is not asked
 		status.Witness = apiv1.WitnessWaiting
 	}
+}
+
+func describeAway(table *lease.Table) (away []*apiv1.ZoneAway) {
+	const maxListed = 100
+	for z, home := range table.Away {
+		name := home.String()
+		if z != zone.AllOf(home) {
+			name = z.String()
+		}
+		if away = append(away, &apiv1.ZoneAway{Zone: name, Home: home.String()}); len(away) == maxListed {
+			break
+		}
+	}
+	return away
 }

@@ -31,7 +31,11 @@ const AgeSlack event.Millis = 30_000
 func Millis(d time.Duration) event.Millis { return event.Millis(d.Milliseconds()) }
 
 // Ledger is a replica's state machine. Only the shard's actor holds one; the stages get its State.
-type Ledger struct{ State }
+type Ledger struct {
+	State
+	// OnEntry, unless nil, is shown each committed entry that has a commit time.
+	OnEntry func(*shardpb.Entry)
+}
 
 // State is the outcome of the committed entries.
 //
@@ -74,7 +78,7 @@ type State struct {
 
 // New returns a Ledger that must be restored before use. dedupeBlock is the records in a sealed block of identities, or zero for the usual number.
 func New(region event.Region, cluster *settings.Cluster, history *History, dedupeBlock int) *Ledger {
-	return &Ledger{State{region: region, cluster: cluster, history: history, dedupeBlock: dedupeBlock}}
+	return &Ledger{State: State{region: region, cluster: cluster, history: history, dedupeBlock: dedupeBlock}}
 }
 
 // Shelve says where the digests of events are kept. It comes before Restore.
@@ -256,6 +260,9 @@ func (l *Ledger) Enter(c quorum.Committed, e *shardpb.Entry) (notify []uint64, e
 	if e.Closed != 0 {
 		l.leap = e.Leap
 		l.history.add(c, &l.frontier, e)
+		if l.OnEntry != nil {
+			l.OnEntry(e)
+		}
 	}
 	if l.forgetIdentities(); e.Seed == nil {
 		return notify, nil

@@ -32,6 +32,7 @@ type Node struct {
 	DroppedLogLines func() uint64
 	TargetFailures  func() uint64
 	Traffic         func() Traffic
+	Feeds           func() map[string]Feed
 }
 
 // NewRegistry returns the node's metrics, with those of its process and of the Go runtime.
@@ -63,6 +64,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.ranges(copies)
 	if c.Traffic != nil {
 		s.traffic(c.Traffic())
+	}
+	if c.Feeds != nil {
+		s.feeds(c.Feeds())
 	}
 	if c.Levels != nil {
 		s.levels(c.Levels())
@@ -138,6 +142,7 @@ func (s scrape) shard(r *apiv1.ShardStatus) {
 	s.flag("shard_unsupported", "1 if the leader publishes nothing, as neither its twin nor the witness answers.", r.Unsupported)
 	s.flag("shard_witness_not_ready", "1 if the leader has a witness, and yet a dead region might not be taken over.", r.Witness != "" && r.Witness != "ready")
 	s.flag("shard_borrowed_zones", "1 if the leader's log has taken over the twin's zones, until the twin is back.", r.BorrowedZones)
+	s.flag("shard_region_away", "1 if the leader's log has one region price all the other's zones.", slices.ContainsFunc(r.ZonesAway, func(z *apiv1.ZoneAway) bool { return z.Zone == z.Home }))
 	s.age("shard_closed_age_seconds", "Age of the log's closed time.", r.ClosedMs)
 	s.age("shard_twin_closed_age_seconds", "Age of the twin's closed time, as far as it is merged.", r.TwinClosedMs)
 	s.gauge("shard_differing_ranges", "Ranges, of those whose leases the log keeps, in which the regions' totals differ.", uint64(len(r.DifferingRanges)))

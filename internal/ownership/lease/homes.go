@@ -23,6 +23,24 @@ func (t *Table) homeBy(rehomed *leasepb.Rehomed, z event.Cell) event.Region {
 	return t.home(z)
 }
 
+// Away yields the zones that their homes don't own, each with its home. It gives zone.AllOf a home in place of all that home's zones.
+func (t *Table) Away(yield func(event.Cell, event.Region) bool) {
+	isAway := func(home event.Region) bool { return t.Owner(zone.AllOf(home)) != home }
+	for home := range event.Region(2) {
+		if isAway(home) && !yield(zone.AllOf(home), home) {
+			return
+		}
+	}
+	for _, z := range t.zones.Zones() {
+		if z <= zone.AllOf(event.West) {
+			continue
+		}
+		if home := t.presentHome(z); t.Owner(z) != home && !isAway(home) && !yield(z, home) {
+			return
+		}
+	}
+}
+
 // Arrived returns Rehomed.arrived_ms, for the twin.
 func (t *Table) Arrived() []int64 { return t.rehomed.GetArrivedMs() }
 
