@@ -33,6 +33,13 @@ paths:
                   schema:
                     type: integer
                     format: uint32
+                - name: more_pages
+                  in: query
+                  description: Up to 1,024 other pages of the source, of which it asks only whether they are reserved. They must be in the same log as `page`.
+                  schema:
+                    type: array
+                    items:
+                        type: string
             responses:
                 default:
                     $ref: '#/components/responses/Refusal'
@@ -1249,6 +1256,11 @@ components:
                     description: |-
                         The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
                          A region of version 4 leaves it out.
+                more_reserved:
+                    type: array
+                    items:
+                        type: boolean
+                    description: For each of more_pages, whether it is reserved.
         ListBatchesResponse_Stored:
             type: object
             properties:

@@ -6,13 +6,17 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const pagesPerRequest = 1024
+const (
+	pagesPerRequest = 1024
+	maxListsAtOnce  = 8
+)
 
 // ListBatches returns what a region remembers of one page of a source's seqs.
 // It fails with Conflict while the other region has yet to be upgraded from cluster version 1 or 2.
@@ -24,6 +28,37 @@ func (c *Client) ListBatches(ctx context.Context, source string, page uint64) (*
 func (c *Client) ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error) {
 	return c.listBatches(ctx, &apiv1.ListBatchesRequest{
 		Source: source, Page: firstSeq >> event.PageBits, Skip: uint32(firstSeq % (1 << event.PageBits)), Count: uint32(count)})
+}
+
+// WhichReserved reports whether each of some pages of a source is reserved. They must all be in one log.
+func (c *Client) WhichReserved(ctx context.Context, source string, pages ...uint64) ([]bool, error) {
+	var reserved []bool
+	for some := range slices.Chunk(pages, pagesPerRequest) {
+		res, err := c.listBatches(ctx, &apiv1.ListBatchesRequest{Source: source, Page: some[0], Count: 1, MorePages: some[1:]})
+		found := append([]bool{res.GetReserved()}, res.GetMoreReserved()...)
+		if ReasonOf(err) == Invalid || err == nil && len(found) != len(some) { // nodes of version 5 know no more_pages
+			found, err = c.whichReservedSingly(ctx, source, some)
+		}
+		if err != nil {
+			return nil, err
+		}
+		reserved = append(reserved, found...)
+	}
+	return reserved, nil
+}
+
+func (c *Client) whichReservedSingly(ctx context.Context, source string, pages []uint64) ([]bool, error) {
+	reserved := make([]bool, len(pages))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxListsAtOnce)
+	for i, page := range pages {
+		asking.Go(func() error {
+			res, err := c.ListBatchesAt(ctx, source, page<<event.PageBits, 1)
+			reserved[i] = res.GetReserved()
+			return err
+		})
+	}
+	return reserved, asking.Wait()
 }
 
 func (c *Client) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {

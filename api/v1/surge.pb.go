@@ -463,8 +463,10 @@ type ListBatchesRequest struct {
 	// The seqs from 65,536 times this, and before the next multiple.
 	Page uint64 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
 	// If count is given: only the batches that overlap so many of the page's seqs, after its first `skip`.
-	Skip          uint32 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Skip  uint32 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// Up to 1,024 other pages of the source, of which it asks only whether they are reserved. They must be in the same log as `page`.
+	MorePages     []uint64 `protobuf:"varint,5,rep,packed,name=more_pages,json=morePages,proto3" json:"more_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *ListBatchesRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *ListBatchesRequest) GetMorePages() []uint64 {
+	if x != nil {
+		return x.MorePages
+	}
+	return nil
+}
+
 type ListBatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no order, and they may overlap. Those that are too old to be sent again are left out.
@@ -540,8 +549,10 @@ type ListBatchesResponse struct {
 	// The other region was last heard at cluster version 4 or earlier, whose connectors read some records otherwise.
 	// A region of version 4 leaves it out.
 	TwinAwaitsUpgrade *bool `protobuf:"varint,5,opt,name=twin_awaits_upgrade,json=twinAwaitsUpgrade,proto3,oneof" json:"twin_awaits_upgrade,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For each of more_pages, whether it is reserved.
+	MoreReserved  []bool `protobuf:"varint,6,rep,packed,name=more_reserved,json=moreReserved,proto3" json:"more_reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListBatchesResponse) Reset() {
@@ -607,6 +618,13 @@ func (x *ListBatchesResponse) GetTwinAwaitsUpgrade() bool {
 		return *x.TwinAwaitsUpgrade
 	}
 	return false
+}
+
+func (x *ListBatchesResponse) GetMoreReserved() []bool {
+	if x != nil {
+		return x.MoreReserved
+	}
+	return nil
 }
 
 type GetCellRequest struct {
@@ -4035,12 +4053,14 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\aByBatch\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x01 \x03(\rR\n" +
-	"duplicates\"j\n" +
+	"duplicates\"\x89\x01\n" +
 	"\x12ListBatchesRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xf7\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"more_pages\x18\x05 \x03(\x04R\tmorePages\"\x9c\x03\n" +
 	"\x13ListBatchesResponse\x12B\n" +
 	"\abatches\x18\x01 \x03(\v2(.twinsurge.v1.ListBatchesResponse.StoredR\abatches\x128\n" +
 	"\n" +
@@ -4048,7 +4068,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"watermarks\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\bR\breserved\x12$\n" +
 	"\x0etwin_merged_ms\x18\x04 \x01(\x03R\ftwinMergedMs\x123\n" +
-	"\x13twin_awaits_upgrade\x18\x05 \x01(\bH\x00R\x11twinAwaitsUpgrade\x88\x01\x01\x1aS\n" +
+	"\x13twin_awaits_upgrade\x18\x05 \x01(\bH\x00R\x11twinAwaitsUpgrade\x88\x01\x01\x12#\n" +
+	"\rmore_reserved\x18\x06 \x03(\bR\fmoreReserved\x1aS\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfirst_seq\x18\x01 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +

@@ -23,7 +23,7 @@ type Log interface {
 	// valid, and belong to the log from then on.
 	Append(s event.Shard, from admission.Client, spans []event.Span, done func(shard.Ack, error))
 	// Batches asks a shard what it remembers of the page that holds (source, seq), and calls done as Append does.
-	Batches(s event.Shard, source string, seq uint64, count int, done func(shard.Batches, error))
+	Batches(s event.Shard, source string, seq uint64, count int, pages []uint64, done func(shard.Batches, error))
 	// History returns what this node's replica of a shard has committed.
 	History(s event.Shard) watch.History
 }

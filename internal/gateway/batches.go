@@ -21,7 +21,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
-const bytesPerStoredBatch = 128
+const (
+	bytesPerStoredBatch = 128
+	maxMorePages        = 1024
+)
 
 var errTwinTooOld = refusal.New(refusal.Conflict, "batches can't be listed until the other region has been upgraded from cluster version 1 or 2")
 
@@ -97,7 +100,15 @@ func (g *Gateway) shardOfPage(req *apiv1.ListBatchesRequest) (event.Shard, *refu
 	if uint64(req.GetSkip())+uint64(req.GetCount()) > 1<<event.PageBits || req.GetSkip() > 0 && req.GetCount() == 0 {
 		return 0, schema.Invalid("count", "it must go with skip, and the two may add up to %d at most", 1<<event.PageBits)
 	}
-	return event.ShardOf(req.GetSource(), req.GetPage()<<event.PageBits, g.Cluster.Shards), checkSource(req.GetSource())
+	logOf := func(page uint64) event.Shard {
+		return event.ShardOf(req.GetSource(), page<<event.PageBits, g.Cluster.Shards)
+	}
+	log := logOf(req.GetPage())
+	isAstray := func(page uint64) bool { return page > math.MaxUint64>>event.PageBits || logOf(page) != log }
+	if len(req.GetMorePages()) > maxMorePages || slices.ContainsFunc(req.GetMorePages(), isAstray) {
+		return 0, schema.Invalid("more_pages", "give %d at most, all in the same log as page", maxMorePages)
+	}
+	return log, checkSource(req.GetSource())
 }
 
 func (g *Gateway) batchesAt(node *forward.Peer, req *relaypb.ListBatchesRequest) (*relaypb.ListBatchesResponse, error) {
@@ -127,11 +138,12 @@ func (g *Gateway) batchesHere(client admission.Client, req *apiv1.ListBatchesReq
 	var found shard.Batches
 	first, answered := req.Page<<event.PageBits, make(chan error, 1)
 	count := cmp.Or(int(req.Count), 1<<event.PageBits)
-	g.Log.Batches(log, req.Source, first+uint64(req.Skip), count, func(b shard.Batches, err error) { found = b; answered <- err })
+	g.Log.Batches(log, req.Source, first+uint64(req.Skip), count, req.MorePages, func(b shard.Batches, err error) { found = b; answered <- err })
 	if err := <-answered; err != nil {
 		return nil, transport.RefusalOf(err)
 	}
-	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through), Reserved: found.Reserved, TwinMergedMs: int64(found.TwinSaw)}
+	res := &apiv1.ListBatchesResponse{Watermarks: fillWatermarks(&apiv1.Watermarks{}, found.Through), Reserved: found.Reserved, MoreReserved: found.MoreReserved,
+		TwinMergedMs: int64(found.TwinSaw)}
 	for _, r := range found.Records {
 		res.Batches = append(res.Batches, &apiv1.ListBatchesResponse_Stored{FirstSeq: first + uint64(r.First), Count: uint32(r.Last-r.First) + 1, Digest: r.Digest})
 	}

@@ -209,7 +209,7 @@ func (w *world) events() (stored map[identity]event.Event) {
 
 var errElsewhere = refusal.New(refusal.Elsewhere, "not here")
 
-func (n *node) Batches(_ event.Shard, _ string, _ uint64, _ int, done func(shard.Batches, error)) {
+func (n *node) Batches(_ event.Shard, _ string, _ uint64, _ int, _ []uint64, done func(shard.Batches, error)) {
 	var err error
 	n.world.set(func() {
 		if n.world.leader[n.Region] != n.index {

@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"slices"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // Reservations is what reading claims needs of a client.Client.
 type Reservations interface {
 	Shards() int
-	ListBatchesAt(ctx context.Context, source string, firstSeq uint64, count int) (*apiv1.ListBatchesResponse, error)
+	WhichReserved(ctx context.Context, source string, pages ...uint64) ([]bool, error)
 }
 
 // Cluster is what making them needs.
@@ -59,8 +58,8 @@ const (
 )
 
 func (c Claim) reserved(ctx context.Context, cluster Reservations, scheme string) (bool, error) {
-	listed, err := cluster.ListBatchesAt(ctx, c.Source, c.page(scheme, cluster.Shards())<<event.PageBits, 1)
-	return listed.GetReserved(), err
+	reserved, err := cluster.WhichReserved(ctx, c.Source, c.page(scheme, cluster.Shards()))
+	return err == nil && reserved[0], err
 }
 
 // Made reports whether the content has been claimed, under whatever scheme.

@@ -4,14 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-
-	"golang.org/x/sync/errgroup"
 )
 
-const (
-	bitsPerLevel       = 2
-	maxQuestionsAtOnce = 8
-)
+const bitsPerLevel = 2
 
 // Set is a set of short texts in the cluster, each of which lasts as long as a Claim.
 //
@@ -93,13 +88,22 @@ func WhichHeld(ctx context.Context, cluster Reservations, claims ...Claim) ([]bo
 
 func which(ctx context.Context, cluster Reservations, claims []Claim, scheme func(Claim) string) ([]bool, error) {
 	made := make([]bool, len(claims))
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(maxQuestionsAtOnce)
+	bySource := map[string][]int{}
 	for i, claim := range claims {
-		asking.Go(func() (err error) {
-			made[i], err = claim.reserved(ctx, cluster, scheme(claim))
-			return err
-		})
+		bySource[claim.Source] = append(bySource[claim.Source], i)
 	}
-	return made, asking.Wait()
+	for source, places := range bySource {
+		var pages []uint64
+		for _, i := range places {
+			pages = append(pages, claims[i].page(scheme(claims[i]), cluster.Shards()))
+		}
+		reserved, err := cluster.WhichReserved(ctx, source, pages...)
+		if err != nil {
+			return made, err
+		}
+		for n, i := range places {
+			made[i] = reserved[n]
+		}
+	}
+	return made, nil
 }

@@ -18,7 +18,7 @@ const (
 
 	marksPerStore    = 1024
 	storesAtOnce     = 16
-	eventsPerInquiry = 256
+	eventsPerInquiry = 1024
 )
 
 // marks are the claims that say what one owner has sent: a file, or all the files of a class.

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -24,9 +23,12 @@ type region struct {
 
 func (*region) Shards() int { return 1 }
 
-func (r *region) ListBatchesAt(_ context.Context, _ string, seq uint64, _ int) (*apiv1.ListBatchesResponse, error) {
-	_, reserved := r.pages.Load(seq >> event.PageBits)
-	return &apiv1.ListBatchesResponse{Reserved: reserved}, nil
+func (r *region) WhichReserved(_ context.Context, _ string, pages ...uint64) (reserved []bool, _ error) {
+	for _, page := range pages {
+		_, found := r.pages.Load(page)
+		reserved = append(reserved, found)
+	}
+	return reserved, nil
 }
 
 func (r *region) ReservePages(_ context.Context, _ string, pages ...uint64) error {

@@ -5,10 +5,8 @@ import (
 	"sync"
 	"testing"
 
-	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
 	"github.com/twinsurge/twinsurge/internal/connector/stored"
-	"github.com/twinsurge/twinsurge/internal/event"
 )
 
 // forgetful is a cluster of one source, whose reservations last until the run after the next.
@@ -19,8 +17,11 @@ type forgetful struct {
 
 func (*forgetful) Shards() int { return 1 }
 
-func (f *forgetful) ListBatchesAt(_ context.Context, _ string, seq uint64, _ int) (*apiv1.ListBatchesResponse, error) {
-	return &apiv1.ListBatchesResponse{Reserved: f.run < f.until[seq>>event.PageBits]}, nil
+func (f *forgetful) WhichReserved(_ context.Context, _ string, pages ...uint64) (reserved []bool, _ error) {
+	for _, page := range pages {
+		reserved = append(reserved, f.run < f.until[page])
+	}
+	return reserved, nil
 }
 
 func (f *forgetful) ReservePages(_ context.Context, _ string, pages ...uint64) error {

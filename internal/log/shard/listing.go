@@ -26,6 +26,7 @@ func (s *Shard) listBatches(q *ListBatches) {
 		return
 	}
 	answer := &listing{Batches: l.ingest.Batches(q.Source, q.Seq, q.Count), done: q.Done, through: l.tip.Closed()}
+	answer.MoreReserved = l.ingest.WhichReserved(q.Source, q.Pages)
 	l.listings = append(l.listings, answer)
 	if !l.group.Confirm(func() {
 		answer.confirmed = true
