@@ -36,6 +36,7 @@ func TestTheLeaderListsBatchesUnlessTheTwinIsOfVersion2(t *testing.T) {
 	twinAt(3)
 	w.set(func() { w.leader[0] = 2 })
 	expect("source=s&page=2", http.StatusOK, `"batches":[{"first_seq":"131072","count":65536,"digest":7}]`)
+	expect("source=s&page=2&more_pages=281474976710656", http.StatusBadRequest, "more_pages")
 	expect("source=s&skip=65535&count=2", http.StatusBadRequest, "count")
 	expect("source=s&skip=1", http.StatusBadRequest, "count")
 	expect("page=2", http.StatusBadRequest, "source")
