@@ -33,6 +33,10 @@ func healed(t *testing.T, cut time.Duration, options ...func(*twins)) *twins {
 // drainBeside has one node report to the west for some time, and returns the speed of the last two seconds'
 // merging, against the time that passed. The node is given the speed of late, and says how busy and how far behind it is.
 func (w *twins) drainBeside(span time.Duration, node func(speed float64) (busy float64, lag event.Millis)) float64 {
+	return w.drainBesideCheckpoints(span, false, node)
+}
+
+func (w *twins) drainBesideCheckpoints(span time.Duration, strained bool, node func(speed float64) (busy float64, lag event.Millis)) float64 {
 	const step, memory = 200 * time.Millisecond, 10
 	l := w.leader(west)
 	merged := []event.Millis{l.ledger.TwinClosed()}
@@ -42,7 +46,7 @@ func (w *twins) drainBeside(span time.Duration, node func(speed float64) (busy f
 	for range span / step {
 		busy, lag := node(speed())
 		at := &feedpb.Position{Incarnation: l.tip.Pairing().Incarnation, Closed: int64(l.ledger.Closed() - lag)}
-		l.Receive(l.env.Self(), &feedpb.Progress{Seq: uint64(w.Uptime()), ValidForMs: 1000, Busy: float32(busy),
+		l.Receive(l.env.Self(), &feedpb.Progress{Seq: uint64(w.Uptime()), ValidForMs: 1000, Busy: float32(busy), Strained: strained,
 			Applied: []*feedpb.Cursor{{At: at, Ranges: []uint32{0}}}})
 		w.Run(step)
 		merged = append(merged, l.ledger.TwinClosed())
@@ -163,5 +167,18 @@ func TestTheBusiestNodeSetsThePaceWhileTheTwinIsBehindToo(t *testing.T) {
 	}
 	if speed := w.drainBesideAFullNode(100); speed < 1.2 || speed > 2 {
 		t.Errorf("a node is full and the twin can't answer for it, and the backlog drains at %.2f", speed)
+	}
+}
+
+// Ranges that stop for their checkpoints fall seconds behind, and senders are then refused.
+func TestABacklogWaitsForCheckpointsThatFallBehind(t *testing.T) {
+	w := healed(t, 90*time.Second)
+	idle := func(float64) (float64, event.Millis) { return 0.5, 0 }
+	fast := w.drainBeside(8*time.Second, idle)
+	if speed := w.drainBesideCheckpoints(2400*time.Millisecond, true, idle); speed < 1.2 || speed > 2 {
+		t.Errorf("it drains at %.2f while the checkpoints are behind, and did at %.2f before", speed, fast)
+	}
+	if speed := w.drainBeside(2400*time.Millisecond, idle); speed < 0.8*fast {
+		t.Errorf("it goes on at %.2f, and drained at %.2f before", speed, fast)
 	}
 }

@@ -133,8 +133,9 @@ func (c *Manager) Receive(from actor.Addr, msg any) {
 		h.standby.preloaded = true
 	case Hurry:
 		for _, h := range c.holdings {
-			h.hurry = true
+			h.hurry = h.hurry || !h.inCommit // the commit that is under way will free the memory
 		}
+		c.writer.hurryAt = min(c.writer.hurryAt, c.writer.lastCut+c.cfg.Interval/15)
 	case SaveNow:
 		c.writer.roundAt = 0
 	case Behind:

@@ -21,6 +21,7 @@ type writer struct {
 	busy      bool
 	roundAt   time.Duration
 	lastRound time.Duration // when it began
+	lastCut   time.Duration // the same, extra rounds included
 	hurryAt   time.Duration // the earliest time for an extra round
 	flushAt   time.Duration // when finished transfers stop waiting for the others; zero if none has
 	sweepAt   time.Duration // the earliest time for the next sweep, so that reads of what the last one found unused can finish
@@ -77,7 +78,7 @@ func (c *Manager) write() {
 		w.lastRound, w.roundAt = start, start+c.untilTurn()
 	}
 	if round || hurry {
-		w.hurryAt = start + c.cfg.Interval/5
+		w.lastCut, w.hurryAt = start, start+c.cfg.Interval/5
 	}
 	c.background(j.run, func() {
 		w.busy, w.storing = false, 0

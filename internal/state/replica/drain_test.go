@@ -34,3 +34,16 @@ func TestCountingYieldsOnlyInADrainAndWhileItKeepsUp(t *testing.T) {
 		t.Fatal("the drain has not ended")
 	}
 }
+
+// The disk is quick, and the unsaved events reach their limit in about two seconds.
+func TestRangesDoNotStopBetweenHurriedCheckpoints(t *testing.T) {
+	g := newRig(t)
+	g.maxUnsaved = 1 << 20
+	g.start().ready(2 * time.Second)
+	g.perEntry = 1000
+	r := g.host.slots[cluster.RangeOf(stadium)].Load()
+	if g.RunUntil(10*time.Second, func() bool { return r.paused }) {
+		t.Fatalf("the range stopped with %d bytes unsaved", r.unsavedBytes())
+	}
+	g.checkLevel()
+}
