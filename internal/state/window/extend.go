@@ -67,6 +67,7 @@ func (r *Range) extend(pieces []stored, giveWay func()) error {
 			return err
 		}
 	}
+	l.seal()
 	for r.live.tidy(); r.live.unsettled(); giveWay() {
 		r.live.resettle()
 	}

@@ -1,9 +1,12 @@
 package window
 
 import (
+	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/state/window/layer"
 	"github.com/twinsurge/twinsurge/internal/state/window/piece"
 	"github.com/twinsurge/twinsurge/internal/state/window/roster"
@@ -11,48 +14,64 @@ import (
 
 // A piece goes by cell, and the wheel by second. This is how a loader turns the one into the other.
 
-// bySecond has a list for each of the wheel's seconds. Most pieces fill only a few, so the lists' memory passes from one to the next.
-type bySecond[T any] struct {
-	lists   [wheelSeconds][]T
-	seconds []event.Second // those with a list
-	spare   [][]T
+// maxGathered is how many bytes of tallies a loader holds before it seals them all, even if pieces
+// that it has yet to read add to the same seconds. One group of a piece may go beyond it.
+const maxGathered = 32 << 20
+
+// This fails to compile unless the sum of all small tallies fits a count of gathering.histogram.
+const _ = uint32(2 * maxGathered / unsafe.Sizeof(layer.Small(0)) * layer.MaxSmall)
+
+// bySecond has a list for each of the wheel's seconds.
+type bySecond[T ~uint32 | ~uint64] struct {
+	lists   [wheelSeconds]arena.List[T]
+	seconds []event.Second // those whose lists aren't empty
+	bytes   int64
 }
 
-func (b *bySecond[T]) add(at event.Second, item T) {
+func (b *bySecond[T]) add(at event.Second, word T) {
 	list := &b.lists[uint64(at)%wheelSeconds]
-	if *list == nil {
-		b.open(at)
+	if list.Full() {
+		b.extend(at)
 	}
-	*list = append(*list, item)
+	list.Put(word)
 }
 
-func (b *bySecond[T]) open(at event.Second) {
-	if len(b.spare) == 0 {
-		b.spare = append(b.spare, make([]T, 0, 16))
+func (b *bySecond[T]) extend(at event.Second) {
+	list := &b.lists[uint64(at)%wheelSeconds]
+	before := list.Bytes()
+	if before == 0 {
+		b.seconds = append(b.seconds, at)
 	}
-	last := len(b.spare) - 1
-	b.lists[uint64(at)%wheelSeconds] = b.spare[last]
-	b.spare = b.spare[:last]
-	b.seconds = append(b.seconds, at)
+	list.Extend()
+	b.bytes += list.Bytes() - before
 }
 
-// drain yields every list, and empties it.
-func (b *bySecond[T]) drain(yield func(event.Second, []T) bool) {
-	for _, at := range slices.Backward(b.seconds) { // the first to open are the longest, and so are taken first again
+// drainAfter passes fn the list of each second that is later than last, and then frees the list.
+func (b *bySecond[T]) drainAfter(last event.Second, fn func(event.Second, *arena.List[T])) {
+	b.seconds = slices.DeleteFunc(b.seconds, func(at event.Second) bool {
+		if at <= last {
+			return false
+		}
 		list := &b.lists[uint64(at)%wheelSeconds]
-		yield(at, *list)
-		b.spare = append(b.spare, (*list)[:0])
-		*list = nil
-	}
-	b.seconds = b.seconds[:0]
+		fn(at, list)
+		b.bytes -= list.Bytes()
+		list.Free()
+		return true
+	})
 }
 
-// gathering has the tallies of the piece that is being read.
+// gathering holds the tallies that have been read from pieces and are in no layer yet.
 type gathering struct {
-	small [families]bySecond[layer.Small]
-	large [families]bySecond[layer.Tally]
-	// maxSmall is the largest amount that the present group may add to small. A cell with groups to itself could overflow a Histogram, so it adds none.
-	maxSmall uint64
+	small     [families]bySecond[layer.Small]
+	large     [families]bySecond[uint64] // two words for each tally: its place, then its amount
+	histogram layer.Histogram[uint32]
+}
+
+func (g *gathering) bytes() (total int64) {
+	for f := range families {
+		total += g.small[f].bytes + g.large[f].bytes
+	}
+	return total
 }
 
 // gather sorts a group's amounts by second.
@@ -62,15 +81,15 @@ func (l *loader) gather(amounts *piece.Items) {
 	values, times, tags := amounts.Values[:len(amounts.Cells)], amounts.Times[:len(amounts.Cells)], amounts.Tags[:len(amounts.Cells)]
 	for i, cell := range amounts.Cells {
 		slot, at := l.slots[cell%piece.GroupCells], event.Second(times[i])
-		if tags[i]&uncounted != 0 || values[i]-1 >= l.maxSmall || newest-times[i] >= kept+near {
+		if tags[i]&uncounted != 0 || values[i]-1 >= layer.MaxSmall || newest-times[i] >= kept+near {
 			l.gatherAny(slot, at, piece.Label(tags[i]), int64(values[i]))
 			continue
 		}
 		list := &small.lists[times[i]%wheelSeconds] // this is add, which is too long to be inlined
-		if *list == nil {
-			small.open(at)
+		if list.Full() {
+			small.extend(at)
 		}
-		*list = append(*list, layer.MakeSmall(uint32(slot)*event.Kinds+uint32(tags[i]%event.Kinds), uint32(values[i])))
+		list.Put(layer.MakeSmall(uint32(slot)*event.Kinds+uint32(tags[i]%event.Kinds), uint32(values[i])))
 	}
 }
 
@@ -83,7 +102,8 @@ func (l *loader) gatherAny(slot Slot, at event.Second, label piece.Label, amount
 		l.noteEarly(slot, at)
 	}
 	if t := (layer.Tally{Place: f.place(slot), Amount: amount}); l.live.onWheel(at) {
-		l.large[f.family()].add(at, t)
+		l.large[f.family()].add(at, uint64(t.Place))
+		l.large[f.family()].add(at, uint64(t.Amount))
 	} else {
 		waiting := &l.live.waitingFor(at).layers[f.family()]
 		*waiting = append(*waiting, t)
@@ -96,20 +116,46 @@ func (l *loader) noteEarly(slot Slot, at event.Second) {
 	entry.latest = max(entry.latest, uint32(at))
 }
 
-// seal puts what has been gathered on the sheets.
-func (l *loader) seal() {
+// seal puts all that has been gathered on the sheets.
+func (l *loader) seal() { l.sealAfter(math.MinInt64) }
+
+// sealAfter does the same for the seconds that are later than last.
+func (l *loader) sealAfter(last event.Second) {
 	c := scratches.Get().(*scratch)
 	defer scratches.Put(c)
 	for f := range family(families) {
 		places := f.places(len(l.live.cells.ids))
-		for at, small := range l.small[f].drain {
-			c.tallies[0] = c.events.SumSmall(c.tallies[0], small, places)
-			l.write(at, f, c.tallies[0])
-		}
-		for at, tallies := range l.large[f].drain {
-			l.write(at, f, c.amounts.Sum(tallies, places))
-		}
+		l.small[f].drainAfter(last, func(at event.Second, list *arena.List[layer.Small]) {
+			l.write(at, f, l.sumSmall(c, list, places))
+		})
+		l.large[f].drainAfter(last, func(at event.Second, list *arena.List[uint64]) {
+			c.tallies[0] = c.tallies[0][:0]
+			for words := range list.All {
+				for i := 0; i < len(words); i += 2 {
+					c.tallies[0] = append(c.tallies[0], layer.Tally{Place: uint32(words[i]), Amount: int64(words[i+1])})
+				}
+			}
+			l.write(at, f, c.amounts.Sum(c.tallies[0], places))
+		})
 	}
+}
+
+// sumSmall adds up a list's tallies, in order of place.
+func (g *gathering) sumSmall(c *scratch, list *arena.List[layer.Small], places int) []layer.Tally {
+	if c.tallies[0] = c.tallies[0][:0]; layer.Few(list.Len(), places) {
+		for some := range list.All {
+			for _, t := range some {
+				c.tallies[0] = append(c.tallies[0], t.Tally())
+			}
+		}
+		return c.amounts.Sum(c.tallies[0], places)
+	}
+	g.histogram.Begin(places)
+	for some := range list.All {
+		g.histogram.Add(some)
+	}
+	c.tallies[0] = g.histogram.Drain(c.tallies[0], min(list.Len(), places))
+	return c.tallies[0]
 }
 
 // write puts a layer on its sheet, and adds any amounts to the windows. A whole load adds them only to the shortest that holds them: see widen.
@@ -153,7 +199,7 @@ func (l *loader) stamp(role int, keys []sighting, lengths []event.Second) {
 	live, present, states := l.live, l.live.present, l.live.cells.states.View()
 	live.actors[role].Claim(keys, live.span(), &l.claims)
 	// Most drivers are in the next piece too, whose tally cancels one that is still loose.
-	loose := l.maxSmall == 0 || l.extending && role == drivers
+	loose := l.extending && role == drivers
 	for i := range keys {
 		s, seen := &keys[i], l.claims.Stamps[i]
 		at, last := event.Second(s.At), never

@@ -83,12 +83,21 @@ func (r *Range) restore(checkpoint []Piece, giveWay func()) (err error) {
 	if len(l.cells) > 0 {
 		l.admit(actors)
 	}
-	for _, i := range needed {
+	// A second is sealed once, after the last piece that may add to it. Late events spread each
+	// second over many pieces, and many small layers cost far more than a large one.
+	unread := make([]event.Second, len(needed)+1) // the latest second in needed[n:]
+	for n, i := range slices.Backward(needed) {
+		unread[n] = max(unread[n+1], r.pieces[i].meta.Latest)
+	}
+	for n, i := range needed {
 		if err := l.load(&r.pieces[i], i >= uncovered); err != nil {
 			return err
 		}
+		l.sealAfter(unread[n+1])
 	}
+	l.seal()
 	l.widen()
+	l.digestTotals()
 	r.live.tidy()
 	if uncovered == 0 {
 		return nil
@@ -151,6 +160,7 @@ func newLoader(into *Range, giveWay func()) *loader {
 }
 
 func (l *loader) release() {
+	l.seal() // after an error, so that the next load finds nothing gathered
 	l.latest = l.latest[:0]
 	l.live, l.into, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
 	l.cells = l.cells[:0]
@@ -221,10 +231,9 @@ func (l *loader) admit(actors [piece.Roles][2]uint64) {
 	}
 }
 
-// load counts a piece in the windows, and if the base lacks it, in the totals.
+// load counts a piece in the windows, and if the base lacks it, in the totals. The caller must seal what it gathers.
 func (l *loader) load(p *stored, withTotals bool) error {
 	reader, from := p.open(&l.reader, l.into.disk), 0
-	defer l.seal() // also after an error, so that the next load finds nothing gathered
 	latest := storedSecond(min(p.meta.Latest, l.live.present+near))
 	for group := range reader.Groups() {
 		cells := reader.Cells(group)
@@ -242,6 +251,9 @@ func (l *loader) load(p *stored, withTotals bool) error {
 		}
 		l.loadGroup(cells, withTotals)
 		l.live.finishRecords()
+		if l.gathering.bytes() >= maxGathered {
+			l.seal()
+		}
 		l.giveWay()
 	}
 	return reader.Err()
@@ -258,7 +270,6 @@ func (l *loader) loadGroup(cells []event.Cell, withTotals bool) {
 		lines[len(cells)+2*i+1] = rest.address(event.West, fareField)
 	}
 	arena.Prefetch(lines[:len(cells)*(1+2*oneIf[int](withTotals))])
-	l.maxSmall = layer.MaxSmall * oneIf[uint64](len(cells) > 1)
 	for set := piece.Sums; set < piece.Sets; set++ {
 		amounts := reader.Items(set)
 		if l.gather(amounts); withTotals {
@@ -304,7 +315,9 @@ func (l *loader) addTotals(cells []event.Cell, tallies []layer.Tally) {
 	for i, cell := range cells {
 		l.live.cells.addTotals(l.slots[i], l.totals[i].shaped())
 		l.live.cells.touched.add(l.slots[i])
-		addToDigest(&l.into.loaded, cell, l.totals[i].shaped())
+		if l.extending { // a whole load does this once for each cell: see digestTotals
+			addToDigest(&l.into.loaded, cell, l.totals[i].shaped())
+		}
 		l.totals[i] = flatTotals{}
 	}
 }
@@ -339,6 +352,17 @@ func (l *loader) widen() {
 			l.giveWay()
 		}
 	}
+}
+
+// digestTotals adds the totals in memory to the digest. It must run before the base's are added to them.
+func (l *loader) digestTotals() {
+	cells := &l.live.cells
+	cells.touched.each(func(slot Slot) {
+		totals := cells.totals(slot)
+		if addToDigest(&l.into.loaded, cells.ids[slot], &totals); slot%roundEvents == 0 {
+			l.giveWay()
+		}
+	})
 }
 
 // loadBase adds the base's totals to the digest, and to the cells that are in memory.

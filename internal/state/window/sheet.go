@@ -99,7 +99,7 @@ func (s *sheet) eachChunk(fn func(family, []layer.Tally)) {
 // scratch is the space in which layers are made and read. It is shared by the ranges, and so stays in the cache.
 type scratch struct {
 	tallies [families][]layer.Tally
-	events  layer.Histogram
+	events  layer.Histogram[uint16]
 	amounts layer.Adder
 }
 

@@ -59,7 +59,7 @@ func TestTalliesAddUpAndReadBackInAnyRoom(t *testing.T) {
 
 func TestAHistogramCountsAsASumDoes(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	var h Histogram
+	var h Histogram[uint16]
 	for range 100 {
 		places := 1 + random.Uint32N(1<<random.IntN(16))
 		var events []uint32

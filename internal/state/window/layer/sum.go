@@ -7,23 +7,24 @@ import (
 )
 
 // Histogram counts events by place, in an array that stays in the cache. That is all the sorting that they need.
-type Histogram struct {
-	counts []uint16 // zero between uses
+// The caller must keep every count within N.
+type Histogram[N uint16 | uint32] struct {
+	counts []N      // zero between uses
 	used   []uint64 // a bit for each place
 }
 
 // Begin makes room for so many places.
-func (h *Histogram) Begin(places int) {
+func (h *Histogram[N]) Begin(places int) {
 	words := (places + 63) / 64
 	if cap(h.used) < words {
 		h.used = make([]uint64, words+words/4)
-		h.counts = make([]uint16, 64*len(h.used))
+		h.counts = make([]N, 64*len(h.used))
 	}
 	h.used = h.used[:words]
 }
 
-// Count adds one at each of the places. No count may pass 65,535.
-func (h *Histogram) Count(places []uint32) {
+// Count adds one at each of the places.
+func (h *Histogram[N]) Count(places []uint32) {
 	counts, used := h.counts, h.used
 	for _, place := range places {
 		counts[place]++
@@ -32,7 +33,7 @@ func (h *Histogram) Count(places []uint32) {
 }
 
 // Drain returns the counts that are not zero, of at most so many places, in order. It empties the Histogram.
-func (h *Histogram) Drain(space []Tally, most int) []Tally {
+func (h *Histogram[N]) Drain(space []Tally, most int) []Tally {
 	tallies := placesOf(space, h.used, most)
 	for i := range tallies {
 		count := &h.counts[tallies[i].Place]
@@ -52,22 +53,19 @@ const smallBits = 4
 // MakeSmall packs a tally whose place is below 2²⁸.
 func MakeSmall(place, amount uint32) Small { return Small(place<<smallBits | amount) }
 
-// SumSmall adds up tallies into space, in order of place. No place is as great as places, and no sum may pass 65,535.
-func (h *Histogram) SumSmall(space []Tally, tallies []Small, places int) []Tally {
-	if space = space[:0]; Few(len(tallies), places) {
-		for _, t := range tallies {
-			space = append(space, Tally{Place: uint32(t >> smallBits), Amount: int64(t & MaxSmall)})
-		}
-		return sumFew(space)
-	}
-	h.Begin(places)
+// Tally unpacks s.
+func (s Small) Tally() Tally {
+	return Tally{Place: uint32(s >> smallBits), Amount: int64(s & MaxSmall)}
+}
+
+// Add adds each tally's amount at its place.
+func (h *Histogram[N]) Add(tallies []Small) {
 	counts, used := h.counts, h.used
 	for _, t := range tallies {
 		place := t >> smallBits
-		counts[place] += uint16(t & MaxSmall)
+		counts[place] += N(t & MaxSmall)
 		used[place/64] |= 1 << (place % 64)
 	}
-	return h.Drain(space, len(tallies))
 }
 
 // placesOf empties a set of at most so many places into tallies, four at a time to save branches. It leaves their amounts as they are.
