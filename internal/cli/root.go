@@ -49,7 +49,7 @@ func Root() *cobra.Command {
 	addGroup(root, "Try it on this machine:", newDemoCommand(), newClusterCommand())
 	addGroup(root, "Send and read:", newSendCommand(), newGetCommand(), newSurgesCommand(), newWatchCommand(), newHistoryCommand(), newExportCommand(), newKafkaCommand())
 	addGroup(root, "Steer the prices:", newCapCommand(), newPolicyCommand(), newSignalCommand(), newProductCommand())
-	addGroup(root, "Deploy:", newNodeCommand(), newInitCommand(), newWitnessCommand(), newCertsCommand(), newTokenCommand())
+	addGroup(root, "Deploy:", newNodeCommand(), newInitCommand(), newWitnessCommand(), newEdgeCommand(), newCertsCommand(), newTokenCommand())
 	addGroup(root, "Operate:", newStatusCommand(), newCompareCommand(), newSettingsCommand(), newZoneCommand(), newRegionCommand())
 	addGroup(root, "Measure and break:", newBacktestCommand(), newBenchCommand(), newChaosCommand())
 	root.AddCommand(newVersionCommand())

@@ -24,7 +24,7 @@ var (
 // openPort mounts each method of the schema, with the scope that it needs and its priority in an overload.
 func (g *Gateway) openPort() {
 	p := transport.New(transport.Config{Cluster: g.ClusterName, Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Audit: g.Audit, Metrics: g.Metrics,
-		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, Exposed: g.Exposed,
+		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, PeerAddr: g.PeerAddr, Exposed: g.Exposed,
 		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.peers.IsNode, Subscribers: g.watches.Subscribers})
 
 	transport.Serve(p, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))
@@ -88,6 +88,9 @@ func (g *Gateway) Pace(l net.Listener) net.Listener { return g.port.Pace(l) }
 func (g *Gateway) ReadServer(l net.Listener) (*fastpath.Server, net.Listener) {
 	return g.port.ReadServer(g.handler), g.port.LimitReaders(l)
 }
+
+// GivingEdgeKey wraps the handler of the peer port, where edges fetch the key by which this node knows them.
+func (g *Gateway) GivingEdgeKey(next http.Handler) http.Handler { return g.port.GivingEdgeKey(next) }
 
 // Caller names who made the request that an Admin or Pricing method is serving.
 func Caller(ctx context.Context) admission.Client { return transport.VisitOf(ctx).Client }

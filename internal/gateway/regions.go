@@ -110,9 +110,7 @@ func (p *twinProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
-			w.Header().Del(apiv1.ClusterHeader) // the twin has signed its answer
-			w.Header().Del(apiv1.RegionHeader)
-			answer.Body = renewingBody{answer.Body, http.NewResponseController(w)}
+			transport.Relaying(w, answer)
 			return nil
 		},
 	}
@@ -191,16 +189,4 @@ func (p *twinProxy) readiness(ctx context.Context, base *url.URL) (status int) {
 	defer response.Body.Close()
 	io.Copy(io.Discard, response.Body) // so that the call can have the connection
 	return response.StatusCode
-}
-
-// renewingBody gives the client transport.SlowClientLimit to take each part of an answer, so that a stream can last.
-type renewingBody struct {
-	io.ReadCloser
-	control *http.ResponseController
-}
-
-func (b renewingBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.control.SetWriteDeadline(time.Now().Add(transport.SlowClientLimit))
-	return n, err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/platform/protocol"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -103,7 +104,7 @@ func RunWitness(ctx context.Context, cfg WitnessConfig, logger *slog.Logger) err
 			if err != nil {
 				return err
 			}
-			return serveOn(server, listener, nil)
+			return socket.Serve(server, listener, nil)
 		})
 	}
 	go credentials.Refresh(running, logger)

@@ -112,8 +112,8 @@ type Node interface {
 	Reachable() bool
 }
 
-// byHealth moves suspects to the back. It doesn't change nodes.
-func byHealth[N Node](nodes []N) []N {
+// ByHealth moves suspects to the back. It doesn't change nodes.
+func ByHealth[N Node](nodes []N) []N {
 	if !slices.ContainsFunc(nodes, N.Suspect) {
 		return nodes
 	}

@@ -118,7 +118,7 @@ func (s *Search[N, Q, A]) planLap(first bool) {
 		if s.progress[i].settled {
 			continue
 		}
-		nodes := byHealth(s.untried(i))
+		nodes := ByHealth(s.untried(i))
 		for first && len(nodes) > 1 && !nodes[len(nodes)-1].Reachable() {
 			nodes = nodes[:len(nodes)-1]
 		}

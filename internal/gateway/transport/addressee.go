@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/refusal"
@@ -21,7 +19,6 @@ func (p *Port) sign(h http.Header) {
 // Addressed signs every answer, and keeps from next the requests that name another cluster, or a region other than the one that next acts in.
 // It comes before every other check, since another cluster's verdict on a token or a body would mislead the caller.
 func (p *Port) Addressed(region event.Region, next http.Handler) http.Handler {
-	rpcErrors := connect.NewErrorWriter(connect.WithRequireConnectProtocolHeader())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		p.sign(w.Header())
 		refused := misdirected("cluster", r.Header[apiv1.ClusterHeader], p.Cluster)
@@ -36,11 +33,7 @@ func (p *Port) Addressed(region event.Region, next http.Handler) http.Handler {
 		if r.ProtoMajor == 1 { // simple clients write all of a request before they read
 			io.CopyN(io.Discard, r.Body, maxDiscardBytes)
 		}
-		if rpcErrors.IsSupported(r) {
-			rpcErrors.Write(w, r, ConnectError(refused))
-		} else {
-			WriteRefusal(w, refused)
-		}
+		Refuse(w, r, refused)
 	})
 }
 

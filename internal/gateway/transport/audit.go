@@ -137,7 +137,7 @@ func (p *Port) auditUnserved(r *http.Request, refused *refusal.Error) {
 	if method == "" {
 		return
 	}
-	address, authorization := addressOf(r), r.Header.Get("Authorization")
+	address, authorization := p.addressOf(r), r.Header.Get("Authorization")
 	p.authorize(address, authorization, security.AnyScope) // only to learn whose token it is
 	p.Audit.Record(describeCall(method, p.Credentials.Bearer(authorization), address, refused))
 }

@@ -17,9 +17,9 @@ import (
 // See journal/old-programs.md.
 const oldestSender format.Version = 5
 
-// libraryVersion returns the version of the Go library that a call would be from. Libraries state
+// LibraryVersion returns the version of the Go library that a call would be from. Libraries state
 // it from version 6 on, and name the cluster from version 5 on.
-func libraryVersion(h http.Header) format.Version {
+func LibraryVersion(h http.Header) format.Version {
 	if stated, err := strconv.ParseUint(h.Get(apiv1.ClientVersionHeader), 10, 16); err == nil {
 		return format.Version(stated)
 	} else if h.Get(apiv1.ClusterHeader) != "" {
@@ -40,7 +40,7 @@ func (p *Port) oldSender() *refusal.Error {
 // HTTP, where refuseOldWrite can tell their writes from their reads.
 func (p *Port) refuseOldUpgrades(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Upgrade") != "" && libraryVersion(r.Header) < oldestSender {
+		if r.Header.Get("Upgrade") != "" && LibraryVersion(r.Header) < oldestSender {
 			WriteRefusal(w, p.oldSender())
 			return
 		}
@@ -54,7 +54,7 @@ func (p *Port) refuseOldUpgrades(next http.Handler) http.Handler {
 func (p *Port) refuseOldWrite(h http.Header) error {
 	overConnect := h.Get("Content-Type") == "application/proto" &&
 		(h.Get("Connect-Protocol-Version") != "" || strings.HasPrefix(h.Get("User-Agent"), "connect-go/"))
-	if overConnect && libraryVersion(h) < oldestSender {
+	if overConnect && LibraryVersion(h) < oldestSender {
 		return p.oldSender()
 	}
 	return nil

@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net/http"
 
@@ -40,6 +41,8 @@ type Config struct {
 	// be reached from other machines, and so by other names, without Credentials.
 	Advertise string
 	Exposed   bool
+	// PeerAddr is where edges fetch the node's key. It is empty in an edge.
+	PeerAddr string
 	// IsNode reports whether a URL is that of one of the cluster's nodes.
 	IsNode func(url string) bool
 
@@ -64,9 +67,9 @@ type Port struct {
 	mux       *http.ServeMux
 	rest      *runtime.ServeMux
 	byPattern map[string]runtime.HandlerFunc // what rest leads to, by verb and path
-	readPaths map[string]bool                // of the calls that read, and are posted
 	framed    map[protoreflect.MethodDescriptor]framedHandler
 	handler   http.Handler
+	edgeKey   string
 	changes   changeRoutes
 
 	takesOneMessage map[string]bool // by a gRPC method's path
@@ -75,7 +78,7 @@ type Port struct {
 // New returns a Port that has no methods yet, only health checks, metrics, profiles and the console.
 func New(c Config) *Port {
 	p := &Port{Config: c, decoder: decoder{c.Grid}, mux: http.NewServeMux(), framed: map[protoreflect.MethodDescriptor]framedHandler{},
-		byPattern: map[string]runtime.HandlerFunc{}, readPaths: map[string]bool{}}
+		byPattern: map[string]runtime.HandlerFunc{}, edgeKey: rand.Text()}
 	if p.Audit == nil {
 		p.Audit = audit.To(p.Logger)
 	}
@@ -88,6 +91,7 @@ func New(c Config) *Port {
 		}))
 	p.mux.Handle("/v1/", p.rest)
 	p.mountExpress()
+	p.mountEdgeKey()
 	p.mountExtras(p.mux)
 	p.handler = p.screened(p.mux)
 	return p

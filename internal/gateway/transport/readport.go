@@ -1,12 +1,20 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
+	"google.golang.org/genproto/googleapis/api/annotations"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
@@ -83,14 +91,45 @@ func (p *Port) notAtReadPort(next http.Handler) http.Handler {
 // ReadsOnlyAtReadPort keeps the read port's rule for requests that are passed on, and so meet no door here.
 func (p *Port) ReadsOnlyAtReadPort(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if p.onReadPort(r.Context()) && !p.isRead(r) {
-			p.TurnAway(w, r, errReadPort)
+		if p.onReadPort(r.Context()) && !isRead(r) {
+			p.auditUnserved(r, errReadPort)
+			Refuse(w, r, errReadPort)
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (p *Port) isRead(r *http.Request) bool {
-	return p.readPaths[r.URL.Path] || !takesBody(r) && r.Method != http.MethodDelete && !strings.Contains(r.URL.Path, "/debug/")
+// isRead goes by the schema, since an edge has no door for most methods.
+func isRead(r *http.Request) bool {
+	path := r.URL.Path
+	if rest, ok := strings.CutPrefix(path, apiv1.RegionURL("", "")); ok {
+		_, rest, _ = strings.Cut(rest, "/")
+		path = "/" + rest
+	}
+	if r.Method == http.MethodPost {
+		return postedReads[path]
+	}
+	return (r.Method == http.MethodGet || r.Method == http.MethodHead) && !strings.Contains(path, "/debug/")
 }
+
+// postedReads has the paths to which a read may be posted. A method's name says whether it reads.
+var postedReads = func() map[string]bool {
+	paths, reading := map[string]bool{}, regexp.MustCompile(`^(Get|List|Read|Scan|Find|Watch|Mirror)[A-Z]`)
+	for _, name := range services {
+		service, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+		methods := service.(protoreflect.ServiceDescriptor).Methods()
+		for i := range methods.Len() {
+			method := methods.Get(i)
+			if !reading.MatchString(string(method.Name())) {
+				continue
+			}
+			paths[Procedure(method)] = true
+			rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
+			if path := cmp.Or(rule.GetPost(), rule.GetGet()); rule.GetPost() != "" || method.Input().Fields().ByName("area") != nil {
+				paths[path] = true
+			}
+		}
+	}
+	return paths
+}()

@@ -8,7 +8,18 @@
 // It also turns an HTTP connection into a plain one, for the protocols that share a port with HTTP.
 package socket
 
-import "net"
+import (
+	"net"
+	"net/http"
+)
+
+// Serve runs a server on a Listener, with TLS if the server has a TLSConfig.
+func Serve(server *http.Server, l net.Listener, meter *Meter) error {
+	if l = (Listener{Listener: l, Meter: meter}); server.TLSConfig != nil {
+		return server.ServeTLS(l, "", "")
+	}
+	return server.Serve(l)
+}
 
 // Listener applies Wrap to what it accepts.
 type Listener struct {
