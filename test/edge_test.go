@@ -3,11 +3,11 @@ package test
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -44,8 +44,8 @@ func exchange(url, method, body string, header ...string) string {
 	return summary + moving.ReplaceAllString(string(text), "TIME")
 }
 
-// together makes a call many times at once, so that an edge gathers them.
-func together(call func(i int)) {
+// inACrowd makes a call many times at once, so that an edge gathers them.
+func inACrowd(call func(i int)) {
 	var calls sync.WaitGroup
 	for i := range 24 {
 		calls.Go(func() {
@@ -101,7 +101,7 @@ func TestAnEdgeAnswersAsANodeDoes(t *testing.T) {
 		}
 	})
 	readsAreRight := func(t *testing.T) {
-		together(func(i int) {
+		inACrowd(func(i int) {
 			var r reading
 			var m multiplier
 			if err := get(edge+"/v1/cells/"+cells[i], &r); err != nil || r.Cell != cells[i] || r.Totals.RideRequest != uint64(i+1) {
@@ -144,7 +144,8 @@ func TestAnEdgeAnswersAsANodeDoes(t *testing.T) {
 			response.Body.Close()
 			eventually(t, "the audit line of "+reason, func() error {
 				for _, n := range c.Nodes() {
-					if line := regexp.MustCompile(`msg=audit.*` + reason).FindString(readFile(t, n.Log)); line != "" {
+					log, _ := os.ReadFile(n.Log)
+					if line := regexp.MustCompile(`msg=audit.*` + reason).FindString(string(log)); line != "" {
 						return unless(strings.Contains(line, `by="address `+source), "%s", line)
 					}
 				}
@@ -219,12 +220,16 @@ func TestAnEdgeLendsNobodyItsToken(t *testing.T) {
 		address := freeAddress(t)
 		daemon(t, binary, c.as(admin, "east-1", append([]string{"edge", "--listen", address}, flags...)...)...)
 		status := func(token, path, body string) int {
-			status, _, _ := knock(&tls.Config{RootCAs: c.trust.RootCAs}, scheme+"://"+address+path, token, body)
-			return status
+			for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+				status, _, _ := knock(c.trust, scheme+"://"+address+path, token, body)
+				if status != http.StatusTooManyRequests || time.Now().After(deadline) { // an overload is no verdict on the token
+					return status
+				}
+			}
 		}
 		one := "/v1/cells/" + cells[0]
 		eventually(t, "the edge serves", func() error { return unless(status(reader, one, "") == http.StatusOK, "it doesn't") })
-		together(func(i int) {
+		inACrowd(func(i int) {
 			token, want := []string{reader, "", writer}[i%3], []int{http.StatusOK, http.StatusUnauthorized, http.StatusForbidden}[i%3]
 			if got := status(token, one, ""); got != want {
 				t.Errorf("%s: reader %d got %d, not %d", scheme, i%3, got, want)
