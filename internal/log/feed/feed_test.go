@@ -36,6 +36,7 @@ type ticker struct {
 	trimmed event.Millis
 	stopped event.Millis // if not zero, its last entry
 	mended  event.Millis
+	twin    func(closed event.Millis) event.Millis // if set, how far an entry has merged the twin's log
 }
 
 func (l *ticker) Extent() Extent {
@@ -45,7 +46,11 @@ func (l *ticker) Extent() Extent {
 
 func (l *ticker) Next(after event.Millis) (Position, bool) {
 	next := max(after/entryEvery*entryEvery+entryEvery, actortest.Epoch)
-	return Position{Incarnation: incarnation, Closed: next}, after >= l.trimmed && next <= l.Now()
+	at := Position{Incarnation: incarnation, Closed: next}
+	if l.twin != nil {
+		at.TwinClosed = l.twin(next)
+	}
+	return at, after >= l.trimmed && next <= l.Now()
 }
 
 func (l *ticker) Read(closed event.Millis) ([]Batch, []*leasepb.Step, error) {

@@ -38,6 +38,7 @@ type Follower struct {
 	pulls  uint64
 	pace   int // beats from one round of pulls to the next
 	beats  int
+	extras extras
 	buf    []event.Event
 
 	reporter
@@ -63,6 +64,7 @@ func (r *followed) awaits(s event.Shard, pull uint64) bool {
 type source struct {
 	replicas []string     // the preferred first
 	awaited  event.Millis // unless zero, pulls don't wait for their round until they are this far
+	reached  Position     // by the last answer that moved the level ranges
 	lanes    [2]lane      // for the ranges that are level, and for those behind
 }
 
@@ -73,6 +75,8 @@ type lane struct {
 	node  string // that was last sent it
 	tries int
 	sent  time.Duration
+	// beforeHedge is the choice that an early hedge replaced. It is restored if that replica still answers first.
+	beforeHedge *choice
 	// resting means that a timer will start the next pull.
 	resting bool
 }
@@ -220,13 +224,21 @@ func (f *Follower) onBeat() {
 			if f.env.Uptime()-l.since > timing.Stuck {
 				l.passed = 0 // the preferred replica gets another chance
 			}
-			switch {
-			case l.pull == nil && !l.resting && (f.beats%f.pace == 0 || i == 0 && src.awaited != 0):
+			switch idle := l.pull == nil && !l.resting; {
+			case idle && (f.beats%f.pace == 0 || i == 0 && f.pullsOutOfTurn(src)):
 				f.startPull(shard, i)
-			case l.pull != nil && f.env.Uptime()-l.sent > f.hedgeAfter(i, l.tries):
+			case l.pull == nil:
+			case f.env.Uptime()-l.sent > f.hedgeAfter(i, l.tries):
+				f.passOver(src, l, l.node)
+				f.sendPull(shard, l)
+			case i == 0 && f.hedgesEarly(src):
+				l.beforeHedge = new(l.choice)
 				f.passOver(src, l, l.node)
 				f.sendPull(shard, l)
 			}
+		}
+		if f.beats%f.pace == 0 {
+			f.extras.earn()
 		}
 		if f.env.Uptime()-f.last[s].answered > 2*timing.Poll*time.Duration(f.pace) { // else it is done on an answer, when positions are fresh
 			f.report(shard, false)
@@ -361,6 +373,9 @@ func (f *Follower) take(from actor.Addr, answer *response) {
 func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer *response, moved bool) {
 	s, src, now := from.Shard, &f.shards[from.Shard], f.env.Now()
 	f.last[s].leader = answer.leader
+	if first := asked.beforeHedge; first != nil && asked.tries == 2 && from.Node != asked.node {
+		src.lanes[laneIndex].choice = *first
+	}
 	if answer.head < now-timing.Late {
 		f.passOver(src, &src.lanes[laneIndex], from.Node)
 	}
@@ -374,6 +389,7 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 		src.awaited = 0
 	}
 	if moved && laneIndex == 0 {
+		src.reached = answer.through
 		last := &f.last[s]
 		draining := answer.through.behindTwin() && answer.through.TwinClosed > last.twinClosed
 		last.answered, last.twinClosed, last.busy = f.env.Uptime(), answer.through.TwinClosed, 0

@@ -55,6 +55,9 @@ func (p *Publisher) Survey(id event.Range, q *board.Query) (board.Survey, error)
 	if !p.standsStill(r, tenure) && p.worthAWait(r, checkedAt, windows, inTerm) {
 		return board.Survey{}, errNoLease
 	}
+	if p.agedByStall(s.Watermark, p.env.Now()) {
+		return board.Survey{}, errWaking
+	}
 	if books.unready && r.lacksARule() { // a read of such a cell vouches for no time
 		s.Watermark = min(s.Watermark, 1)
 	}

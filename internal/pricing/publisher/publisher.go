@@ -70,6 +70,7 @@ type Publisher struct {
 	tickedAt time.Duration
 	// stalledAt is when the node started, or was last found to have missed ticks.
 	stalledAt time.Duration
+	stalls    stalls
 
 	candidacy   lease.Candidacy // as last sent
 	candidacyAt time.Duration
@@ -102,6 +103,7 @@ func (p *Publisher) Receive(from actor.Addr, msg any) {
 	case *plan.View:
 		if p.round = feed.Round(msg.Local); p.view == nil {
 			p.stalledAt, p.tickedAt = p.env.Uptime(), p.env.Uptime()
+			p.stalls.ticked.Store(int64(p.tickedAt))
 			p.keepTicking()
 			p.keepAsking()
 		}
@@ -174,7 +176,7 @@ func (p *Publisher) keepTicking() {
 
 func (p *Publisher) tick() {
 	uptime := p.env.Uptime()
-	if uptime-p.tickedAt > span(board.Tick)+lateBy {
+	if p.stalls.tick(uptime) {
 		p.stalledAt = uptime
 	}
 	p.ticks, p.tickedAt = p.ticks+1, uptime

@@ -153,6 +153,9 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	default: // the holder's next step is a moment away, and spares the reader a partial answer, or one above a cap
 		return board.Publication{}, errNoLease
 	}
+	if p.agedByStall(out.Watermark, at.now) {
+		return board.Publication{}, errWaking
+	}
 	return out, nil
 }
 
