@@ -189,6 +189,7 @@ func TestPricesAreHandedBackByRangesThatAreNotServed(t *testing.T) {
 		cell := r.loseAClimb()[event.West]
 		held := east.scanned(cell, event.West)
 		east.established, east.startedOver = false, true
+		east.unsureUntil = r.Elapsed() + orderTimeout // it looks healthy until the order takes effect, and the operator would then not go on
 		r.await(func() error {
 			if east.status().Shards[1].Pairing == "refused" {
 				return nil
