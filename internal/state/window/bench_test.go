@@ -308,3 +308,26 @@ func BenchmarkBacklog(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkExport reads every cell's past windows, a thousand at a time, as an export does.
+func BenchmarkExport(b *testing.B) {
+	c, cells := newStateCopy(b, shapes[0]), 0
+	for range 7 { // so that the unsaved log is half full
+		c.second(0)
+	}
+	end, readings := c.present-30, make([]*window.Reading, 1000)
+	for i := range readings {
+		readings[i] = new(window.Reading)
+	}
+	for b.Loop() {
+		for i := range c.ranges {
+			listed, err := c.ranges[i].List(end, func(event.Cell) bool { return true })()
+			c.must(err)
+			for some := range slices.Chunk(listed, len(readings)) {
+				c.must(c.ranges[i].ReadAll(some, end, readings[:len(some)])())
+			}
+			cells += len(listed)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(cells), "µs/cell")
+}
