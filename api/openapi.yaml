@@ -1987,7 +1987,7 @@ components:
                     description: As in a cap.
                 max:
                     type: number
-                    description: The highest multiplier, and the most that it moves in a second, in whole tenths.
+                    description: The highest multiplier, and the most that it moves in a second, in whole hundredths.
                     format: double
                 step:
                     type: number
@@ -2010,7 +2010,7 @@ components:
                          Of a signal such as eta it may read what that keeps: eta_count_N, eta_sum_N, eta_mean_N, eta_distinct_N and eta_last_N.
                 deadband:
                     type: number
-                    description: How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
+                    description: How far a target must be from the multiplier to move it, in whole hundredths. A target of 1.0 always does.
                     format: double
                 product:
                     type: string
@@ -2018,6 +2018,10 @@ components:
                 smoothing:
                     type: number
                     description: 'From 0 to 1: the weight that the mean of the neighbouring cells'' own targets has in a cell''s target.'
+                    format: double
+                tick:
+                    type: number
+                    description: 'From 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these. Left out: 0.1.'
                     format: double
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
@@ -2137,7 +2141,7 @@ components:
             properties:
                 max:
                     type: number
-                    description: In whole tenths. 1.0 turns surge off.
+                    description: In whole hundredths. 1.0 turns surge off.
                     format: double
                 areas:
                     type: array

@@ -77,6 +77,6 @@ func ExampleClient_Watch() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		fmt.Printf("%s: %.1f× (epoch %d, version %d)\n", m.Cell, m.Multiplier, m.Epoch, m.Version)
+		fmt.Printf("%s: %.2f× (epoch %d, version %d)\n", m.Cell, m.Multiplier, m.Epoch, m.Version)
 	}
 }

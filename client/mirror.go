@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -63,7 +64,7 @@ type mirrored struct {
 	stamp
 	demand, supply, policy, cap uint64
 	published, watermark        Millis
-	tenths, previous            uint16 // zero if only the stamp is known
+	value, previous             rule.Hundredths // zero if only the stamp is known
 	owner                       uint32
 	rises                       uint32 // the Mirror's when it came; a later watermark holds for it too
 	stream                      uint32 // the last that is known to bring the cell's changes
@@ -71,11 +72,8 @@ type mirrored struct {
 
 type owner struct{ region, node string }
 
-const (
-	parTenths = 10
-	// pinned, as mirrored.rises, keeps a price at its own watermark.
-	pinned = math.MaxUint32
-)
+// pinned, as mirrored.rises, keeps a price at its own watermark.
+const pinned = math.MaxUint32
 
 func newMirror(c *Client, o MirrorOptions) *Mirror {
 	return &Mirror{client: c, options: o, prices: map[Cell]mirrored{}, unread: map[Cell]struct{}{}, owners: []owner{{}}, toldAt: time.Now()}
@@ -135,7 +133,7 @@ func (m *Mirror) surging() (cells []Cell, surges []*apiv1.Multiplier, _ error) {
 		return nil, nil, err
 	}
 	for cell, p := range m.prices {
-		if p.tenths != parTenths {
+		if p.value != rule.Par {
 			surge, err := m.present(cell, now)
 			if err != nil {
 				return nil, nil, err
@@ -182,15 +180,15 @@ func (m *Mirror) watermarkOf(p *mirrored) Millis {
 func (m *Mirror) present(cell Cell, now Millis) (*apiv1.Multiplier, error) {
 	p, known := m.prices[cell]
 	if !known {
-		p = mirrored{tenths: parTenths, previous: parTenths, watermark: m.watermark}
+		p = mirrored{value: rule.Par, previous: rule.Par, watermark: m.watermark}
 	}
 	watermark := m.watermarkOf(&p)
 	if err := m.refusal(min(watermark, m.watermark), now); err != nil {
 		return nil, err
-	} else if p.tenths == 0 {
+	} else if p.value == 0 {
 		return nil, &Error{Reason: Unavailable, Message: "the mirror has only an older multiplier than this client has seen, and can't read the cell now"}
 	}
-	price := &apiv1.Multiplier{Cell: cell.String(), Product: m.client.productOf(cell), Multiplier: float64(p.tenths) / 10, Previous: float64(p.previous) / 10,
+	price := &apiv1.Multiplier{Cell: cell.String(), Product: m.client.productOf(cell), Multiplier: p.value.Float(), Previous: p.previous.Float(),
 		Demand: p.demand, Supply: p.supply, Epoch: p.epoch, Version: p.version, OwnerRegion: m.owners[p.owner].region, OwnerNode: m.owners[p.owner].node,
 		PublishedMs: int64(p.published), WatermarkMs: int64(watermark), Partial: now-watermark >= timing.Partial, PolicyVersion: p.policy}
 	if p.cap != 0 {
@@ -222,7 +220,7 @@ func (m *Mirror) keep(cell Cell, p mirrored, followed bool) {
 	if followed {
 		p.stream = m.stream
 	}
-	m.store(cell, p, p.tenths == 0 || p.tenths > parTenths && !followed)
+	m.store(cell, p, p.value == 0 || p.value > rule.Par && !followed)
 }
 
 func (m *Mirror) store(cell Cell, p mirrored, unread bool) {
@@ -250,7 +248,7 @@ func (m *Mirror) mirroredOf(given *apiv1.Multiplier) mirrored {
 	capID, _ := strconv.ParseUint(given.Cap, 16, 64) // zero if there is none
 	return mirrored{stamp: stamp{given.Epoch, given.Version}, demand: given.Demand, supply: given.Supply, policy: given.PolicyVersion, cap: capID,
 		published: Millis(given.PublishedMs), watermark: Millis(given.WatermarkMs), owner: m.number(owner{given.OwnerRegion, given.OwnerNode}),
-		tenths: uint16(math.Round(given.Multiplier * 10)), previous: uint16(math.Round(given.Previous * 10))}
+		value: rule.Hundredths(math.Round(given.Multiplier * 100)), previous: rule.Hundredths(math.Round(given.Previous * 100))}
 }
 
 // begin comes before the first update of each stream.
@@ -289,7 +287,7 @@ func (m *Mirror) apply(u *apiv1.MirrorUpdate) (rose bool, _ error) {
 	if u.SnapshotDone {
 		m.live = true
 		for cell, p := range m.prices {
-			if p.stream != m.stream && p.tenths != parTenths {
+			if p.stream != m.stream && p.value != rule.Par {
 				m.store(cell, p, true)
 			}
 		}
@@ -318,7 +316,7 @@ func (m *Mirror) applyStep(step *apiv1.MirrorUpdate_Step) error {
 			rest = rest[size:]
 		}
 		m.keep(Cell(row[0]).For(m.options.Product), mirrored{stamp: stamp{row[1]<<32 | uint64(step.RangeTerm), row[2]},
-			published: Millis(step.DateMs) - Millis(row[3]), tenths: uint16(row[4]), previous: uint16(row[5]), demand: row[6], supply: row[7],
+			published: Millis(step.DateMs) - Millis(row[3]), value: rule.Code(row[4]).Price(), previous: rule.Code(row[5]).Price(), demand: row[6], supply: row[7],
 			policy: row[8], cap: row[9], watermark: Millis(step.WatermarkMs), owner: from}, true)
 	}
 	return nil

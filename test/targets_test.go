@@ -40,7 +40,7 @@ func TestATargetInCELADeadbandAndSmoothingSteerPrices(t *testing.T) {
 	for body, words := range map[string]string{
 		`{"rules": [{}, {"target": "1.0 + trip_60"}]}`: "rules[1].target: line 1, column 7",
 		`{"rules": [{"target": "free_drivers"}]}`:      "not available",
-		`{"rules": [{"deadband": 0.25}]}`:              "rules[0].deadband",
+		`{"rules": [{"deadband": 0.255}]}`:             "rules[0].deadband",
 		`{"rules": [{"smoothing": 1.5}]}`:              "rules[0].smoothing",
 		`{"rules": [{"product": "xl"}]}`:               "rules[0].product",
 	} {

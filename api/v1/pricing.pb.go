@@ -24,7 +24,7 @@ const (
 
 type SetCapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In whole tenths. 1.0 turns surge off.
+	// In whole hundredths. 1.0 turns surge off.
 	Max float64 `protobuf:"fixed64,1,opt,name=max,proto3" json:"max,omitempty"`
 	// H3 cells of the cluster's resolution or a coarser one. None means everywhere.
 	Areas []string `protobuf:"bytes,2,rep,name=areas,proto3" json:"areas,omitempty"`
@@ -473,7 +473,7 @@ type Rule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a cap.
 	Areas []string `protobuf:"bytes,1,rep,name=areas,proto3" json:"areas,omitempty"`
-	// The highest multiplier, and the most that it moves in a second, in whole tenths.
+	// The highest multiplier, and the most that it moves in a second, in whole hundredths.
 	Max  *float64 `protobuf:"fixed64,2,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	Step *float64 `protobuf:"fixed64,3,opt,name=step,proto3,oneof" json:"step,omitempty"`
 	// Of the distinct counts of the 60, 300 and 900 s windows.
@@ -484,12 +484,14 @@ type Rule struct {
 	// riders_N, drivers_N, requests_N and trips_N, where N is 60, 300 or 900, and free_drivers if the cluster has a --ping-life.
 	// Of a signal such as eta it may read what that keeps: eta_count_N, eta_sum_N, eta_mean_N, eta_distinct_N and eta_last_N.
 	Target *string `protobuf:"bytes,6,opt,name=target,proto3,oneof" json:"target,omitempty"`
-	// How far a target must be from the multiplier to move it, in whole tenths. A target of 1.0 always does.
+	// How far a target must be from the multiplier to move it, in whole hundredths. A target of 1.0 always does.
 	Deadband *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
 	// As in a cap.
 	Product string `protobuf:"bytes,8,opt,name=product,proto3" json:"product,omitempty"`
 	// From 0 to 1: the weight that the mean of the neighbouring cells' own targets has in a cell's target.
-	Smoothing     *float64 `protobuf:"fixed64,9,opt,name=smoothing,proto3,oneof" json:"smoothing,omitempty"`
+	Smoothing *float64 `protobuf:"fixed64,9,opt,name=smoothing,proto3,oneof" json:"smoothing,omitempty"`
+	// From 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these. Left out: 0.1.
+	Tick          *float64 `protobuf:"fixed64,10,opt,name=tick,proto3,oneof" json:"tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *Rule) GetProduct() string {
 func (x *Rule) GetSmoothing() float64 {
 	if x != nil && x.Smoothing != nil {
 		return *x.Smoothing
+	}
+	return 0
+}
+
+func (x *Rule) GetTick() float64 {
+	if x != nil && x.Tick != nil {
+		return *x.Tick
 	}
 	return 0
 }
@@ -956,7 +965,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xc3\x02\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xe5\x02\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -966,7 +975,9 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
 	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01\x12\x18\n" +
 	"\aproduct\x18\b \x01(\tR\aproduct\x12!\n" +
-	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01B\x06\n" +
+	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01\x12\x17\n" +
+	"\x04tick\x18\n" +
+	" \x01(\x01H\x06R\x04tick\x88\x01\x01B\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +
@@ -974,7 +985,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\a_targetB\v\n" +
 	"\t_deadbandB\f\n" +
 	"\n" +
-	"_smoothing\"\x98\x02\n" +
+	"_smoothingB\a\n" +
+	"\x05_tick\"\x98\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +

@@ -75,7 +75,7 @@ func plainly(b *Backtest, byCell map[event.Cell][]event.Event, from, to event.Mi
 		policy int
 		cell   event.Cell
 	}
-	quotes, heard := map[key]board.Quote{}, map[key]rule.Tenths{}
+	quotes, heard := map[key]board.Quote{}, map[key]rule.Hundredths{}
 	for tick := from; tick <= to; tick += board.Tick {
 		inputs := make([]rule.Inputs, len(cells))
 		for i, cell := range cells {
@@ -88,10 +88,10 @@ func plainly(b *Backtest, byCell map[event.Cell][]event.Event, from, to event.Mi
 				lines = append(lines, fmt.Sprint(tick, cell, windows))
 			}
 		}
-		said := map[key]rule.Tenths{}
+		said := map[key]rule.Hundredths{}
 		for n, policy := range b.Policies {
 			for i, cell := range cells {
-				terms, in, sum := policy.Book.For(cell), &inputs[i], rule.Tenths(0)
+				terms, in, sum := policy.Book.For(cell), &inputs[i], rule.Hundredths(0)
 				for neighbour := range grid.Neighbours(cell) {
 					sum += max(rule.Par, heard[key{n, neighbour}])
 				}

@@ -54,7 +54,7 @@ type notice struct {
 	to      event.Cell
 	cell    int32 // the index of that, once it is heard
 	policy  int32
-	was, is rule.Tenths
+	was, is rule.Hundredths
 }
 
 func (n notice) due() event.Millis { return n.tick }

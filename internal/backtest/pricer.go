@@ -30,14 +30,14 @@ type pricer struct {
 }
 
 // targets are a cell's own target, and the last that didn't fail.
-type targets struct{ own, announced rule.Tenths }
+type targets struct{ own, announced rule.Hundredths }
 
 // aim is a cell's own target from a tick on, and what that was made from.
 type aim struct {
 	tick event.Millis
 	window.Distinct
 	cell      int32
-	own       rule.Tenths
+	own       rule.Hundredths
 	hasInputs bool
 }
 
@@ -45,7 +45,7 @@ func (a aim) due() event.Millis { return a.tick }
 
 type price struct {
 	quote           board.Quote
-	around          rule.Tenths // the sum of how far the neighbours' own targets are above par
+	around          rule.Hundredths // the sum of how far the neighbours' own targets are above par
 	stirred, rising bool
 	unreversed      []event.Millis // the dates of its last changes, which all went one way
 }
@@ -122,7 +122,7 @@ func (r *pricer) move(published []Publication) []Publication {
 		a, price := &r.aimed[index], &r.prices[index]
 		cell := price.quote.Cell
 		terms, sides := r.book.For(cell), grid.Count(cell)
-		neighbours := rule.MeanOf(rule.Tenths(sides)*rule.Par+price.around, sides)
+		neighbours := rule.MeanOf(rule.Hundredths(sides)*rule.Par+price.around, sides)
 		target, _ := terms.Target(a.own, neighbours)
 		if target == rule.Failed {
 			r.tally.noteFailure(r.tick, cell)

@@ -56,31 +56,31 @@ type Summary struct {
 type tally struct {
 	span              Span
 	met               []int64 // requests, by price
-	highest           rule.Tenths
+	highest           rule.Hundredths
 	changes, reversed int64
 	failed            map[event.Cell]bool
 	points            []point
 }
 
 type point struct {
-	requests, tenths int64
-	surges           int64 // begun, less ended
+	requests, hundredths int64
+	surges               int64 // begun, less ended
 }
 
 func newTally(span Span) tally {
 	return tally{span: span, highest: rule.Par, failed: map[event.Cell]bool{}, points: make([]point, span.point(span.To)+1)}
 }
 
-func (t *tally) noteRequest(at event.Millis, price rule.Tenths) {
+func (t *tally) noteRequest(at event.Millis, price rule.Hundredths) {
 	if at >= t.span.From {
 		t.meet(price, 1)
 		p := &t.points[t.span.point(at)]
 		p.requests++
-		p.tenths += int64(price)
+		p.hundredths += int64(price)
 	}
 }
 
-func (t *tally) meet(price rule.Tenths, requests int64) {
+func (t *tally) meet(price rule.Hundredths, requests int64) {
 	for len(t.met) <= int(price) {
 		t.met = append(t.met, 0)
 	}
@@ -117,7 +117,7 @@ func (t *tally) noteChange(p *price) {
 
 func (t *tally) add(r *pricer) {
 	for price, requests := range r.tally.met {
-		t.meet(rule.Tenths(price), requests)
+		t.meet(rule.Hundredths(price), requests)
 	}
 	t.highest = max(t.highest, r.tally.highest)
 	for i := range r.prices { // one may have stood, or failed, since the warm-up
@@ -130,7 +130,7 @@ func (t *tally) add(r *pricer) {
 	t.reversed += r.tally.reversed
 	for i, p := range r.tally.points {
 		t.points[i].requests += p.requests
-		t.points[i].tenths += p.tenths
+		t.points[i].hundredths += p.hundredths
 		t.points[i].surges += p.surges
 	}
 }
@@ -157,19 +157,19 @@ func ratio(a, b int64) float64 { return float64(a) / float64(cmp.Or(b, 1)) }
 
 func (t *tally) summary() (s Summary, requests int64) {
 	s = Summary{Highest: t.highest.Float(), Changes: t.changes, ReversedShare: ratio(t.reversed, t.changes), FailedCells: len(t.failed)}
-	var tenths, surging int64
+	var hundredths, surging int64
 	for _, p := range t.points {
 		requests += p.requests
-		tenths += p.tenths
+		hundredths += p.hundredths
 		surging += p.surges
-		s.means = append(s.means, ratio(p.tenths, 10*p.requests))
+		s.means = append(s.means, ratio(p.hundredths, 100*p.requests))
 		s.surging = append(s.surging, float64(surging))
 	}
-	s.Mean = ratio(tenths, 10*requests)
+	s.Mean = ratio(hundredths, 100*requests)
 	var below int64
 	for price, met := range t.met {
 		if 100*below < 99*requests {
-			s.Percentile99 = rule.Tenths(price).Float()
+			s.Percentile99 = rule.Hundredths(price).Float()
 		}
 		if below += met; price == int(rule.Par) {
 			s.SurgedShare = ratio(requests-below, requests)

@@ -22,6 +22,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/connector/trace"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/policy/register"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/settings"
 )
 
@@ -238,11 +239,11 @@ func (b *backtestCommand) compare(r *backtest.Result) {
 	fmt.Fprintf(out, "%s events. From %s to %s there were %s ride requests.\n\n", humanize.Comma(r.Events), inUTC(r.From), inUTC(r.To), humanize.Comma(r.Requests))
 	t := newTable(out, "POLICY", "MEAN PRICE", "REQUESTS SURGED", "99% PAID UP TO", "HIGHEST", "CHANGES", "REVERSED IN 60 S")
 	for _, s := range r.Policies {
-		met := func(format string, value float64) string {
+		met := func(format string, value any) string {
 			return either(r.Requests == 0, "-", fmt.Sprintf(format, value))
 		}
-		t.row(s.Policy, met("×%.3f", s.Mean), met("%.1f%%", 100*s.SurgedShare), met("×%.1f", s.Percentile99),
-			fmt.Sprintf("×%.1f", s.Highest), humanize.Comma(s.Changes), fmt.Sprintf("%.0f%%", 100*s.ReversedShare))
+		t.row(s.Policy, met("×%.3f", s.Mean), met("%.1f%%", 100*s.SurgedShare), met("×%s", rule.Show(s.Percentile99)),
+			"×"+rule.Show(s.Highest), humanize.Comma(s.Changes), fmt.Sprintf("%.0f%%", 100*s.ReversedShare))
 	}
 	t.flush()
 	fmt.Fprintln(out)

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 func newCapCommand() *cobra.Command {
@@ -56,7 +57,7 @@ region that took it, so set it in each with --region.`,
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), asInAPI{set})
 		}
-		return confirmed(cmd, nil, "Cap %s holds multipliers to %.1f (%s) until %s.", set.Id, set.Max, describeScope(set.Areas, set.Product), describeEnd(set))
+		return confirmed(cmd, nil, "Cap %s holds multipliers to %s (%s) until %s.", set.Id, rule.Show(set.Max), describeScope(set.Areas, set.Product), describeEnd(set))
 	})
 }
 
@@ -77,7 +78,7 @@ func newCapListCommand() *cobra.Command {
 		}
 		t := newTable(cmd.OutOrStdout(), "ID", "MAX", "WHERE", "SET", "UNTIL", "REASON")
 		for _, k := range caps {
-			t.row(k.Id, fmt.Sprintf("%.1f", k.Max), either(k.GetAbridged(), "(left out)", describeScope(k.Areas, k.Product)),
+			t.row(k.Id, rule.Show(k.Max), either(k.GetAbridged(), "(left out)", describeScope(k.Areas, k.Product)),
 				describeAct(k.CommitMs, k.SetBy, k.SetIn), describeEnd(k), strconv.Quote(k.Reason))
 		}
 		t.flush()

@@ -15,6 +15,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/mapping"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 func newGetCommand() *cobra.Command {
@@ -160,6 +161,6 @@ func printPrice(out io.Writer, price client.Price) {
 		return
 	}
 	m := price.Multiplier
-	fmt.Fprintf(out, "\nmultiplier now ×%.1f (demand %d, supply %d), from %s, epoch %d, version %d, as of %d%s\n",
-		m.Multiplier, m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, m.AsOfMs, either(m.Partial, ", partial", ""))
+	fmt.Fprintf(out, "\nmultiplier now ×%s (demand %d, supply %d), from %s, epoch %d, version %d, as of %d%s\n",
+		rule.Show(m.Multiplier), m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, m.AsOfMs, either(m.Partial, ", partial", ""))
 }

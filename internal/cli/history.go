@@ -19,6 +19,7 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
 	"github.com/twinsurge/twinsurge/internal/connector/export"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 // timeValue is a flag that is a time, or zero if it wasn't given.
@@ -97,7 +98,7 @@ func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
 		if m.ReaffirmedMs != nil {
 			published += ", in force after a takeover"
 		}
-		t.row(published, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
+		t.row(published, rule.Show(m.Previous)+" → "+rule.Show(m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
 			describeInputs(m.Inputs))
 	}
 	if t.flush(); list.Partial {

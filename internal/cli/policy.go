@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -62,18 +61,22 @@ with your change.`,
 	product := coveredProductFlag(cmd)
 	highest := flags.Float64("max", 0, "the highest multiplier")
 	step := flags.Float64("step", 0, "the most that a multiplier moves in a second")
+	tick := flags.Float64("tick", 0, "from 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these")
 	weights := flags.Int32Slice("weights", nil, "of the 1, 5 and 15 minute windows")
 	cushion := flags.Uint32("cushion", 0, "added to demand and to supply")
 	target := flags.String("target", "", "a CEL expression for the target, in place of the weights and the cushion; empty to remove it")
 	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
 	smoothing := flags.Float64("smoothing", 0, "the weight of the neighbouring cells' targets, from 0 to 1")
-	cmd.MarkFlagsOneRequired("max", "step", "weights", "cushion", "target", "deadband", "smoothing")
+	cmd.MarkFlagsOneRequired("max", "step", "tick", "weights", "cushion", "target", "deadband", "smoothing")
 	edit := func(r *apiv1.Rule) {
 		if flags.Changed("max") {
 			r.Max = highest
 		}
 		if flags.Changed("step") {
 			r.Step = step
+		}
+		if flags.Changed("tick") {
+			r.Tick = tick
 		}
 		if flags.Changed("cushion") {
 			r.Cushion = cushion
@@ -251,13 +254,6 @@ func printPolicy(out io.Writer, p *apiv1.Policy, asJSON bool) error {
 		fmt.Fprintln(out, "no rules: the default prices every cell")
 		return nil
 	}
-	t := newTable(out, "RULE", "WHERE", "MAX", "STEP", "WEIGHTS", "CUSHION", "DEADBAND", "SMOOTHING", "TARGET")
-	for i, r := range p.Rules {
-		t.row(i, describeScope(r.Areas, r.Product), either(r.Max != nil, fmt.Sprintf("%.1f", r.GetMax()), "-"), either(r.Step != nil, fmt.Sprintf("%.1f", r.GetStep()), "-"),
-			either(r.Weights != nil, fmt.Sprint(r.Weights), "-"), either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "-"),
-			either(r.Deadband != nil, fmt.Sprintf("%.1f", r.GetDeadband()), "-"), either(r.Smoothing != nil, fmt.Sprint(r.GetSmoothing()), "-"),
-			cmp.Or(strings.Join(strings.Fields(r.GetTarget()), " "), "-"))
-	}
-	t.flush()
+	printRules(out, p.Rules)
 	return nil
 }

@@ -139,7 +139,7 @@ type priceChange struct {
 	Failure    string  `json:"failure,omitempty"`
 }
 
-func (c priceChange) size() float64 { return math.Round(10 * math.Abs(c.Toward-c.Multiplier)) }
+func (c priceChange) size() float64 { return math.Round(100 * math.Abs(c.Toward-c.Multiplier)) }
 
 func tryPolicy(ctx context.Context, c *client.Client, book *rule.Book, cells []client.Cell) (*policyEffect, error) {
 	e := &policyEffect{Cells: len(cells), Changes: []priceChange{}}
@@ -187,7 +187,7 @@ func meanAround(book *rule.Book, cell client.Cell, readings map[client.Cell]*api
 	if book.For(cell).Smoothing == 0 { // so they were not read
 		return rule.MeanOf(rule.Par, 1)
 	}
-	var sum rule.Tenths
+	var sum rule.Hundredths
 	for neighbour := range grid.Neighbours(cell) {
 		terms := book.For(neighbour)
 		own := terms.Own(inputsOf(terms.Rule, readings[neighbour]))
@@ -214,7 +214,7 @@ func inputsOf(by *rule.Rule, reading *apiv1.Cell) *rule.Inputs {
 }
 
 func (e *policyEffect) add(terms rule.Terms, reading *apiv1.Cell, neighbours rule.Mean, now client.Price) {
-	price, err := rule.TenthsOf(now.GetMultiplier())
+	price, err := rule.HundredthsOf(now.GetMultiplier())
 	if now.Err != nil || err != nil {
 		e.Unread++
 		return
@@ -254,7 +254,7 @@ func (e *policyEffect) print(out io.Writer) {
 	}
 	t := newTable(out, "CELL", "NOW", "TOWARD", "FAILURE")
 	for _, c := range e.Changes[:min(len(e.Changes), shownChanges)] {
-		t.row(c.Cell, fmt.Sprintf("%.1f", c.Multiplier), fmt.Sprintf("%.1f", c.Toward), cmp.Or(c.Failure, "-"))
+		t.row(c.Cell, rule.Show(c.Multiplier), rule.Show(c.Toward), cmp.Or(c.Failure, "-"))
 	}
 	t.flush()
 	if more := len(e.Changes) - shownChanges; more > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -80,7 +81,7 @@ func printPublicationHeading(out io.Writer) {
 }
 
 func printPublication(out io.Writer, m *apiv1.Multiplier) error {
-	_, err := fmt.Fprintf(out, publicationColumns, timeOfDay(m.PublishedMs), m.Cell, fmt.Sprintf("%.1f → %.1f", m.Previous, m.Multiplier),
+	_, err := fmt.Fprintf(out, publicationColumns, timeOfDay(m.PublishedMs), m.Cell, rule.Show(m.Previous)+" → "+rule.Show(m.Multiplier),
 		m.Demand, m.Supply, m.OwnerNode, fmt.Sprintf("%d/%d%s", m.Epoch, m.Version, either(m.Partial, "  partial", "")))
 	return err
 }

@@ -99,6 +99,19 @@ func (a *Area) Touches(zone Cell) bool {
 	return i < len(a.spans) && a.spans[i].first <= span.last && (a.resolution >= zoneResolution || zone.Parent(a.resolution).Zone() == zone)
 }
 
+// Meets reports whether the area has a cell in common with a valid H3 cell that is no finer than its own.
+func (a *Area) Meets(part Cell) bool {
+	span := a.spanOf(part)
+	i := a.spanFrom(span.first)
+	return i < len(a.spans) && a.spans[i].first <= span.last
+}
+
+// Within reports whether each of the area's Parts lies in one of some others, which are as for NewArea.
+func (a *Area) Within(parts []Cell) bool {
+	wider := NewArea(parts, a.resolution)
+	return !slices.ContainsFunc(a.spans, func(s cellSpan) bool { return !wider.ContainsAll(s.first, s.last) })
+}
+
 // Zones yields the zones that the area touches. There may be 41,162.
 func (a *Area) Zones(yield func(Cell) bool) {
 	for _, part := range a.outline {

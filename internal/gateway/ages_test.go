@@ -73,7 +73,7 @@ func TestANodeThatDoubtsItsClockCallsEveryKindOfAnswerPartialByTheLaterTime(t *t
 		}
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
-		next, fresh := watchers["REST"](ctx, t, w.nodes[0][0]), publication(testCell, 1<<32|1, 7, 34)
+		next, fresh := watchers["REST"](ctx, t, w.nodes[0][0]), publication(testCell, 1<<32|1, 7, 340)
 		fresh.Watermark = testNow
 		w.nodes[0][1].publish(fresh)
 		if streamed := next(); !streamed.Partial {

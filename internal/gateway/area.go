@@ -93,8 +93,8 @@ func (g *Gateway) parseAreaQuery(ctx context.Context, req *apiv1.ReadAreaRequest
 	case req.Top > 0 && req.After != "":
 		return q, schema.Invalid("after", "an answer to top has only one page: leave one of them out")
 	case req.Above != nil:
-		const roundingError = 1e-9
-		q.Above = rule.Tenths(min(*req.Above*10+roundingError, math.MaxUint16))
+		const roundingError = 1e-8
+		q.Above = rule.Hundredths(min(*req.Above*100+roundingError, float64(rule.Highest)))
 	}
 	if q.Product, refused = schema.Product("product", req.Product, g.grid()); refused != nil {
 		return q, refused

@@ -129,9 +129,9 @@ func TestAnAreaIsWholeHoweverItsCellsAreSpread(t *testing.T) {
 		want := map[string]float64{}
 		for i, cell := range cellsAround(70_000) {
 			if crowded := w.cluster.RangeOf(cell) == 3; crowded || i < 5000 {
-				value := rule.Tenths(11 + i%20)
+				value := 10 * rule.Hundredths(11+i%20)
 				if crowded {
-					value += 20
+					value += 200
 				}
 				w.quotes[cell], want[cell.String()] = publication(cell, 1, 1, value), value.Float()
 			}
@@ -187,7 +187,7 @@ func TestAnAreaSaysWhatItLacks(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				w, a := newAreaWorld(t)
 				a.zones = a.zones.Merge(zone.Table{westCell.Zone(): 4})
-				w.quotes[testCell], w.quotes[westCell] = publication(testCell, 1, 1, 20), publication(westCell, 1, 1, 20)
+				w.quotes[testCell], w.quotes[westCell] = publication(testCell, 1, 1, 200), publication(westCell, 1, 1, 200)
 				test.breaks(w, a)
 				res := w.nodes[0][0].readArea(t, &apiv1.ReadAreaRequest{Area: test.area})
 				var refused []string
@@ -280,7 +280,7 @@ func (n *node) followed(ctx context.Context, t *testing.T, area string) func() *
 }
 
 // eastsPublication is one under the first term of testCell's zone.
-func (w *world) eastsPublication(cell event.Cell, version uint64, value rule.Tenths) board.Publication {
+func (w *world) eastsPublication(cell event.Cell, version uint64, value rule.Hundredths) board.Publication {
 	w.cluster.ZoneHomes = map[event.Cell]event.Region{testCell.Zone(): event.East}
 	return publication(cell, lease.EpochOf(1, 1), version, value)
 }
@@ -291,7 +291,7 @@ func TestASnapshotLeavesNoGap(t *testing.T) {
 		w, _ := newAreaWorld(t)
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
-		price, outside := w.eastsPublication(testCell, 1, 20), w.eastsPublication(cellsAround(1)[0], 1, 20)
+		price, outside := w.eastsPublication(testCell, 1, 200), w.eastsPublication(cellsAround(1)[0], 1, 200)
 		w.nodes[0][1].publish(price, outside)
 		go func() {
 			for sleep(ctx, 70*time.Millisecond) {
@@ -388,13 +388,13 @@ func TestAStreamWithASnapshotEndsWhereItWouldHaveAGap(t *testing.T) {
 		happens func(*world)
 		ends    bool
 	}{
-		"a handover": {func(w *world) { claim(w, 2, board.Dated{Quote: publication(testCell, 1, 1, 20).Quote, ZoneTerm: 2}) }, false},
+		"a handover": {func(w *world) { claim(w, 2, board.Dated{Quote: publication(testCell, 1, 1, 200).Quote, ZoneTerm: 2}) }, false},
 		"a takeover": {func(w *world) { claim(w, 100) }, true},
 		"a trim":     {func(w *world) { w.set(func() { w.closed, w.trimmed = w.closed+1000, w.closed+1000 }) }, true},
 		"a client that falls behind": {func(w *world) {
 			for version := range uint64(20) {
 				for _, cell := range cellsAround(100) {
-					w.nodes[0][1].publish(publication(cell, lease.EpochOf(1, 1), 1+version, 20))
+					w.nodes[0][1].publish(publication(cell, lease.EpochOf(1, 1), 1+version, 200))
 				}
 				time.Sleep(time.Second)
 			}
@@ -406,7 +406,7 @@ func TestAStreamWithASnapshotEndsWhereItWouldHaveAGap(t *testing.T) {
 				ctx, hangUp := context.WithCancel(t.Context())
 				defer hangUp()
 				n := w.nodes[0][0]
-				w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20))
+				w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 200))
 				next := n.followed(ctx, t, testCell.Zone().String())
 				test.happens(w)
 				ended := false
@@ -430,7 +430,7 @@ func TestOnlyAWholeStepRaisesAStreamsWatermark(t *testing.T) {
 		ctx, hangUp := context.WithCancel(t.Context())
 		defer hangUp()
 		id := w.cluster.RangeOf(testCell)
-		w.eastsPublication(testCell, 1, 20)
+		w.eastsPublication(testCell, 1, 200)
 		a.stuck[id] = true
 		commit := func(step board.Step) {
 			w.set(func() {
@@ -464,7 +464,7 @@ func TestASurveyWithAStepInFlightAsksTheLeader(t *testing.T) {
 			}
 		}))
 		a.inFlight = 3
-		w.quotes[testCell] = publication(testCell, 1, 1, 20)
+		w.quotes[testCell] = publication(testCell, 1, 1, 200)
 		if res := w.nodes[0][0].readArea(t, new(apiv1.ReadAreaRequest)); len(res.Multipliers) != 1 || len(res.Refused) > 0 {
 			t.Errorf("got %v", res)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/watch"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
@@ -52,4 +53,10 @@ type Prices interface {
 	Multipliers(cells []event.Cell, answer func(i int, _ board.Publication, _ error))
 	// PriceHistory returns a range's, with the times up to which it has each region's publications. Any replica will do.
 	PriceHistory(r event.Range) (history.View, replica.Watermarks, error)
+}
+
+// Terms gives what cells are priced by.
+type Terms interface {
+	// Latest returns the caps and the policy in force. If confirmed, they have every change that the region has acknowledged.
+	Latest(ctx context.Context, confirmed bool) (*rule.Book, error)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/log/shard"
+	"github.com/twinsurge/twinsurge/internal/platform/format"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -35,11 +36,11 @@ func (g *Gateway) twinMayHideBatches() bool {
 	return twin != nil && slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads < 3 })
 }
 
-// twinAwaitsUpgrade reports whether the twin was last heard at version 4 or earlier. A region leaves that version
+// TwinIsBefore reports whether the twin was last heard at an earlier cluster version. A region leaves a version
 // all at once, so one upgraded member is enough: a node that was down during the upgrade stays listed at its old version.
-func (g *Gateway) twinAwaitsUpgrade() bool {
+func (g *Gateway) TwinIsBefore(version format.Version) bool {
 	twin := g.peers.Placement(g.Region.Twin()).Plan
-	return twin != nil && len(twin.Members) > 0 && !slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads >= 5 })
+	return twin != nil && len(twin.Members) > 0 && !slices.ContainsFunc(twin.Members, func(m plan.Member) bool { return m.Reads >= version })
 }
 
 func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest) (*apiv1.ListBatchesResponse, error) {
@@ -58,7 +59,7 @@ func (g *Gateway) listBatches(ctx context.Context, req *apiv1.ListBatchesRequest
 	if err != nil {
 		return nil, err
 	}
-	found.TwinAwaitsUpgrade = new(g.twinAwaitsUpgrade())
+	found.TwinAwaitsUpgrade = new(g.TwinIsBefore(5))
 	return found, v.Hold(len(found.Batches) * bytesPerStoredBatch)
 }
 

@@ -62,7 +62,7 @@ func TestAPriceThatTheLogDoesNotConfirmIsGivenByNoNode(t *testing.T) {
 func TestAPriceThatWaitedForAnElectionIsTakenAgain(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t, confirmingBy(func(c *logQuestion) { time.AfterFunc(timing.LinkSilence, func() { c.Done(lease.Unasked) }) }))
-		time.AfterFunc(timing.LinkSilence/2, func() { w.set(func() { w.quotes[testCell] = publication(testCell, 1, 7, 34) }) })
+		time.AfterFunc(timing.LinkSilence/2, func() { w.set(func() { w.quotes[testCell] = publication(testCell, 1, 7, 340) }) })
 		if got, err := w.nodes[0][1].multiplier(testCell); err != nil || got.Version != 7 {
 			t.Errorf("got %v, %v", got, err)
 		}
@@ -124,7 +124,7 @@ func TestAnAnswerIsPartialByItsHoldersAgeAndNotByTheWaitForAWitness(t *testing.T
 	for _, age := range []event.Millis{timing.Partial - 1, timing.Partial} {
 		inMadeUpTime(t, func(t *testing.T) {
 			w := newWorld(t, confirmingAfter(80*time.Millisecond), pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
-				p := publication(cell, 1, 7, 34)
+				p := publication(cell, 1, 7, 340)
 				p.Watermark = now - age
 				return p, nil
 			}))
@@ -143,7 +143,7 @@ func TestAReaderKeepsItsTurnBetweenTwoSteps(t *testing.T) {
 			if taken.Add(1)%2 == 0 {
 				return board.Publication{}, errElsewhere
 			}
-			return publication(cell, 1, 7, 34), nil
+			return publication(cell, 1, 7, 340), nil
 		}))
 		n := w.nodes[0][1]
 		n.confirmTook[n.leaseShard(testCell)].Store(int64(300 * time.Millisecond))
@@ -212,7 +212,7 @@ func pricedByThree(t *testing.T, confirmTime time.Duration, age event.Millis) (*
 			case i < 0 || node != []string{"east-1", "east-2", "west-1"}[i]:
 				return board.Publication{}, errElsewhere
 			}
-			p := publication(cell, 1, 7, 34)
+			p := publication(cell, 1, 7, 340)
 			p.Watermark = now - age
 			return p, nil
 		})(c)
@@ -280,7 +280,7 @@ func TestAPriceThatAnOverloadHasAgedIsRefusedAndNotPartial(t *testing.T) {
 				} else if now > testNow+timing.Late {
 					return board.Publication{}, c.renewal
 				}
-				p := publication(cell, 1, 7, 34)
+				p := publication(cell, 1, 7, 340)
 				p.Watermark = now - timing.Overloaded
 				return p, nil
 			}))
@@ -311,7 +311,7 @@ func TestOnlyASurgeNeedsTheWordOfTheLogThatKeepsTheCaps(t *testing.T) {
 				}
 			}))
 			cell := cellBesideTheCaps(w)
-			price := publication(cell, 1, 7, 34)
+			price := publication(cell, 1, 7, 340)
 			price.Heard.Closed = c.heard
 			w.set(func() { w.quotes[cell] = price })
 			if got, err := w.nodes[0][1].multiplier(cell); (err == nil) != c.given {
@@ -332,7 +332,7 @@ func TestASurgeIsGivenThoughOnlyTheLogThatKeepsTheCapsIsSlow(t *testing.T) {
 			}
 		}))
 		cell := cellBesideTheCaps(w)
-		price := publication(cell, 1, 7, 34)
+		price := publication(cell, 1, 7, 340)
 		price.Heard.Closed = testNow
 		w.set(func() { w.quotes[cell] = price })
 		if got, err := w.nodes[0][1].multiplier(cell); err != nil {
@@ -359,7 +359,7 @@ func TestASurgeWaitsOnlyForTheCapsThatCameBeforeItsRead(t *testing.T) {
 		clock := runningClock{since: time.Now()}
 		w := newWorld(t, func(c *Config) {
 			pricingBy(func(cell event.Cell, now event.Millis) (board.Publication, error) {
-				price := publication(cell, 1, uint64(now), 34)
+				price := publication(cell, 1, uint64(now), 340)
 				price.Heard.Closed = now - millis(timing.Poll)
 				return price, nil
 			})(c)

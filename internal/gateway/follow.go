@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -214,8 +215,17 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 	if refused != nil {
 		return refused
 	}
-	parts := convert[uint64](area.Parts())
-	return g.follow(ctx, area, product, func(u update) error {
+	old := transport.VisitOf(ctx).Library < firstWithHundredths
+	if old {
+		var release func()
+		ctx, release = g.guardOldMirror(ctx, area, product)
+		defer release()
+	}
+	parts := convert[uint64](area.Parts()) // until the first update is sent
+	err := g.follow(ctx, area, product, func(u update) error {
+		if old && (ctx.Err() != nil || slices.ContainsFunc(u.steps, func(s watch.Step) bool { return !s.InTenths() })) {
+			return cmp.Or(ctx.Err(), error(errOldMirror))
+		}
 		if u.lacking { // a mirror would take those cells to be at par
 			return errUnconfirmedSnapshot
 		}
@@ -238,4 +248,10 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 		parts = nil
 		return transport.VisitOf(ctx).HoldWhile(size+min(size, maxUpdateBytes)*transport.AnswerCopies, func() error { return send(slices.Values(updates)) })
 	})
+	if err != error(errOldMirror) && context.Cause(ctx) != error(errOldMirror) {
+		return err
+	} else if parts == nil {
+		_ = send(slices.Values([]*apiv1.MirrorUpdate{g.lastUpdate()})) // the stream ends either way
+	}
+	return errOldMirror
 }

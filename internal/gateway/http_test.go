@@ -42,7 +42,7 @@ func spoiled(old, new string) string { return afterGood(strings.Replace(goodEven
 func TestAnswersAreExactlyAsDocumented(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
-		w.nodes[0][1].publish(publication(testCell, 3, 7, 14))
+		w.nodes[0][1].publish(publication(testCell, 3, 7, 140))
 		counts := func(v int) string {
 			return fmt.Sprintf(`{"driver_available":"%d","driver_busy":"%d","ride_request":"%d","trip_completed":"%d","fare_cents":"%d"}`, v, v+1, v+2, v+3, v+4)
 		}

@@ -16,7 +16,7 @@ func TestAnAreasWindowsArePagedWithNoCellMissedOrRepeated(t *testing.T) {
 		var want, got []string
 		for i, cell := range cellsAround(70_000) {
 			if w.cluster.RangeOf(cell) == 3 || i < 12_000 {
-				w.quotes[cell], want = publication(cell, 1, 1, 20), append(want, cell.String())
+				w.quotes[cell], want = publication(cell, 1, 1, 200), append(want, cell.String())
 			}
 		}
 		slices.Sort(want)

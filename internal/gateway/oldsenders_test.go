@@ -66,7 +66,7 @@ func TestANodeThatMissedTheUpgradeKeepsNoConnectorWaiting(t *testing.T) {
 			}
 			n := w.nodes[0][0]
 			n.SetView(&plan.View{Local: w.view[0], Twin: twin})
-			if got := n.twinAwaitsUpgrade(); got != want {
+			if got := n.TwinIsBefore(5); got != want {
 				t.Errorf("a twin with the versions %v awaits its upgrade: %t", versions, got)
 			}
 		}

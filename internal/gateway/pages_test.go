@@ -24,7 +24,7 @@ func widestReceipt() rule.Receipt {
 	for i := range 94 {
 		by.Formula.Signals = append(by.Formula.Signals, rule.SignalVariable{Name: fmt.Sprintf("%c_sum_%d0", 'a'+i%26, i/26)})
 	}
-	return by.Receipt(&rule.Inputs{Signals: make([]float64, 94)}, 12, rule.MeanOf(60, 6))
+	return by.Receipt(&rule.Inputs{Signals: make([]float64, 94)}, 120, rule.MeanOf(600, 6))
 }
 
 // largeStep has one publication of each of so many cells.

@@ -366,7 +366,7 @@ func TestForwardedMultipliersShareCallsAndNeverGoBack(t *testing.T) {
 		for _, cell := range someCells[:readers] {
 			all.Go(func() {
 				for version := uint64(1); version <= rounds; version++ {
-					owner.publish(publication(cell, 1, version, 20))
+					owner.publish(publication(cell, 1, version, 200))
 					if m, err := w.nodes[1][1].multiplier(cell); err != nil || m.Version != version || m.Cell != cell.String() {
 						t.Errorf("got %v, %v; want version %d", m, err, version)
 					}

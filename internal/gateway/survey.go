@@ -309,7 +309,7 @@ func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admis
 		return g.surveysHere(ctx, client, ids, q), nil
 	}
 	req := &relaypb.SurveyRequest{DeclaredMs: to.Declared(), Ranges: convert[uint32](ids), Area: convert[uint64](q.Area.Parts()), Product: uint32(q.Product),
-		AboveTenths: uint32(q.Above), After: uint64(q.After), Highest: q.Highest, Limit: uint32(q.Limit), Client: string(client)}
+		AboveHundredths: uint32(q.Above), After: uint64(q.After), Highest: q.Highest, Limit: uint32(q.Limit), Client: string(client)}
 	res, err := forward.Call(to, timing.Silence, req, to.Relay.Survey)
 	if err != nil || len(res.Surveys) != len(ids) {
 		return nil, cmp.Or(err, forward.ErrBadAnswer)
@@ -320,7 +320,7 @@ func (g *Gateway) askSurveys(ctx context.Context, to *forward.Peer, client admis
 	surveys := make([]survey, len(ids))
 	for i, m := range res.Surveys {
 		surveys[i] = survey{refused: forward.DecodeRefusal(m.Refusal), Survey: board.Survey{Term: m.Term, Zones: decodeZones(m.Zones),
-			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Tenths(m.LastTenths)}}}
+			Watermark: event.Millis(m.WatermarkMs), Last: board.Price{Cell: event.Cell(m.LastCell), Value: rule.Hundredths(m.LastHundredths)}}}
 		if m.Quotes != nil {
 			if surveys[i].quotes, err = forward.DecodeQuotes(m.Quotes, to.Region); err != nil {
 				return nil, err
@@ -338,7 +338,7 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	} else if r.callerIsStale(req.Msg.DeclaredMs) {
 		return nil, errStaleCaller
 	}
-	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Tenths(m.AboveTenths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
+	q := &board.Query{Area: area, Product: event.Product(m.Product), Above: rule.Hundredths(m.AboveHundredths), After: event.Cell(m.After), Highest: m.Highest, Limit: int(m.Limit)}
 	client, res := admission.Client(m.Client), &relaypb.Surveys{Overloaded: r.g.Admission.Overloaded()}
 	if refused := r.admit(ctx, client, 0, len(ids)*rangeWorthBytes); refused != nil {
 		res.Surveys = slices.Repeat([]*relaypb.Surveys_Survey{{Refusal: forward.EncodeRefusal(refused)}}, len(ids))
@@ -351,7 +351,7 @@ func (r relay) Survey(ctx context.Context, req *connect.Request[relaypb.SurveyRe
 	for _, s := range r.g.surveysHere(ctx, client, ids, q) {
 		cells += len(s.quotes)
 		out := &relaypb.Surveys_Survey{Refusal: forward.EncodeRefusal(s.refused), Term: s.Term, Zones: encodeZones(s.Zones),
-			WatermarkMs: int64(s.Watermark), LastCell: uint64(s.Last.Cell), LastTenths: uint32(s.Last.Value)}
+			WatermarkMs: int64(s.Watermark), LastCell: uint64(s.Last.Cell), LastHundredths: uint32(s.Last.Value)}
 		if len(s.quotes) > 0 {
 			out.Quotes = forward.EncodeQuotes(s.quotes, r.g.Node)
 		}

@@ -102,7 +102,7 @@ func TestWhatAStreamHasTakenIsChargedUntilItIsSent(t *testing.T) {
 		})()
 		var published []board.Publication
 		for _, cell := range cellsAround(cells) {
-			published = append(published, publication(cell, 1, 1, 15))
+			published = append(published, publication(cell, 1, 1, 150))
 		}
 		n.publish(published...)
 		time.Sleep(time.Second)

@@ -70,7 +70,7 @@ func TestAStreamGivesOnlyWhatTheOwnerConfirms(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				w, a := newAreaWorld(t)
-				first, second := w.eastsPublication(testCell, 1, 20), w.eastsPublication(testCell, 2, 21)
+				first, second := w.eastsPublication(testCell, 1, 200), w.eastsPublication(testCell, 2, 210)
 				plain, follower := w.nodes[1][0].listen(t.Context(), t, ""), w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
 				synctest.Wait()
 				w.nodes[0][1].publish(first, second)
@@ -98,7 +98,7 @@ func TestAStreamGivesOnlyWhatTheOwnerConfirms(t *testing.T) {
 func TestAStreamGivesNoPriceBeforeItsOwnersReadsDo(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
-		price := w.eastsPublication(testCell, 1, 20)
+		price := w.eastsPublication(testCell, 1, 200)
 		plain, follower := w.nodes[1][0].listen(t.Context(), t, ""), w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
 		synctest.Wait()
 		for want, present := range []event.Millis{price.Published - 1, price.Published} {
@@ -118,7 +118,7 @@ func TestAStreamGivesNoPriceBeforeItsOwnersReadsDo(t *testing.T) {
 func TestAStreamWithASnapshotOutlastsAHandoverOfItsLastStep(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
-		price := w.eastsPublication(testCell, 1, 20)
+		price := w.eastsPublication(testCell, 1, 200)
 		follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
 		synctest.Wait()
 		w.nodes[0][1].publish(price)
@@ -159,7 +159,7 @@ func TestInACutAStreamOfAQuietZoneNamesTheRegionThatItWasMovedTo(t *testing.T) {
 func TestInACutAStreamGivesNoPriceOfTheTwinsAndSaysSo(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, _ := newAreaWorld(t)
-		price := w.eastsPublication(testCell, 1, 20)
+		price := w.eastsPublication(testCell, 1, 200)
 		plain := w.nodes[1][0].listen(t.Context(), t, "")
 		w.cut.Store(true)
 		w.nodes[0][1].publish(price)
@@ -187,7 +187,7 @@ func TestAMoveThatACutHoldsUpHidesNoOtherZoneFromASnapshot(t *testing.T) {
 				moving = cell
 			}
 		}
-		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20), w.eastsPublication(moving, 1, 30))
+		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 200), w.eastsPublication(moving, 1, 300))
 		w.set(func() { a.amend = func(given *board.Warrant) { given.Zones = zone.Table{moving.Zone(): 2} } })
 		w.cut.Store(true)
 		follower := w.nodes[0][0].listen(t.Context(), t, "&snapshot=true&area="+moving.Zone().String())
@@ -226,7 +226,7 @@ func TestASnapshotInATakeoverHasItsOwnRegionsSurges(t *testing.T) {
 	const westCell = "8928308280fffff"
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
-		price, seized := w.eastsPublication(testCell, 1, 20), zone.Table{}.Seize(event.East, 17)
+		price, seized := w.eastsPublication(testCell, 1, 200), zone.Table{}.Seize(event.East, 17)
 		w.nodes[0][1].publish(price)
 		w.cut.Store(true)
 		if got := w.nodes[0][0].listen(t.Context(), t, "&area="+westCell)(); got.unconfirmed != "west" {
@@ -252,7 +252,7 @@ func TestASnapshotInATakeoverHasItsOwnRegionsSurges(t *testing.T) {
 func TestASnapshotIsRefusedIfItsOwnRegionCannotConfirmASurge(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w, a := newAreaWorld(t)
-		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20))
+		w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 200))
 		w.set(func() { a.stuck[w.cluster.RangeOf(testCell)] = true })
 		res, err := w.browser.Get(w.nodes[0][0].url + "/v1/multipliers:watch?snapshot=true")
 		if err != nil {
@@ -270,13 +270,13 @@ func TestAStreamThatLacksTheTwinsSurgesEndsWhenItsRegionClaimsThem(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				w, _ := newAreaWorld(t)
-				w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 20))
+				w.nodes[0][1].publish(w.eastsPublication(testCell, 1, 200))
 				w.cut.Store(true)
 				follower := w.nodes[1][0].listen(t.Context(), t, "&snapshot=true")
 				if got := follower(); len(got.prices) > 0 || got.ended {
 					t.Fatalf("in the cut: %+v", got)
 				}
-				next := publication(testCell, lease.EpochOf(term, 1), 2, 21)
+				next := publication(testCell, lease.EpochOf(term, 1), 2, 210)
 				w.commitClaim(event.West, board.Step{Claim: zone.Table{testCell.Zone(): term}, Published: board.Quotes{{Quote: next.Quote, ZoneTerm: term}}})
 				if got := follower(); len(got.prices) > 0 || !got.ended {
 					t.Errorf("after the claim: %+v", got)
@@ -291,7 +291,7 @@ func TestADormantRegionsStreamNamesTheOwnerOfAMovedZone(t *testing.T) {
 	for region, want := range map[event.Region]string{event.East: "west", event.West: ""} {
 		inMadeUpTime(t, func(t *testing.T) {
 			w, a := newAreaWorld(t)
-			w.eastsPublication(testCell, 1, 20)
+			w.eastsPublication(testCell, 1, 200)
 			claim := board.Step{Claim: zone.Table{testCell.Zone(): 2}}
 			w.set(func() {
 				for id := range uint32(w.cluster.Ranges) {
@@ -321,7 +321,7 @@ func TestAStreamFollowsAPriceThatMovesFasterThanWarrantsCome(t *testing.T) {
 			inMadeUpTime(t, func(t *testing.T) {
 				const steps = 30
 				w, a := newAreaWorld(t)
-				price, n := w.eastsPublication(testCell, 0, 20), w.nodes[1][0]
+				price, n := w.eastsPublication(testCell, 0, 200), w.nodes[1][0]
 				ctx, hangUp := context.WithCancel(t.Context())
 				defer hangUp()
 				plain := n.listen(ctx, t, "")

@@ -27,10 +27,10 @@ import (
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 )
 
-func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Tenths) (p board.Publication) {
+func publication(cell event.Cell, epoch lease.Epoch, version uint64, value rule.Hundredths) (p board.Publication) {
 	p.Epoch, p.Watermark, p.Published = epoch, testNow-100, testNow-500
 	p.AsOf = testNow - 50
-	p.Cell, p.Value, p.Previous, p.Demand, p.Supply, p.Version = cell, value, 12, 54, 30, version
+	p.Cell, p.Value, p.Previous, p.Demand, p.Supply, p.Version = cell, value, 120, 54, 30, version
 	return p
 }
 
@@ -87,13 +87,13 @@ func TestAStreamFollowsItsCellsAndNeverGoesBack(t *testing.T) {
 					return m
 				}
 
-				first.publish(publication(0x8928308280fffff, 1, 1, 15), publication(testCell, 1, 8, 15)) // the first is of another zone
+				first.publish(publication(0x8928308280fffff, 1, 1, 150), publication(testCell, 1, 8, 150)) // the first is of another zone
 				expect("east-1", testCell, 1, 8)
-				second.publish(publication(testCell, 2, 1, 20))
+				second.publish(publication(testCell, 2, 1, 200))
 				expect("east-2", testCell, 2, 1)
-				first.publish(publication(testCell, 1, 9, 20), publication(someCells[0], 1, 1, 15)) // deposed, and late
+				first.publish(publication(testCell, 1, 9, 200), publication(someCells[0], 1, 1, 150)) // deposed, and late
 				expect("east-1", someCells[0], 1, 1)
-				local.publish(publication(testCell, 3, 1, 20))
+				local.publish(publication(testCell, 3, 1, 200))
 				expect("west-2", testCell, 3, 1)
 
 				hangUp()
@@ -120,7 +120,7 @@ func TestAStreamMissesNothingWhenAReplicaOfTheLogFreezes(t *testing.T) {
 		for version := range uint64(4) {
 			replica := w.nodes[0][1+version%2]
 			replica.frozen.Store(true)
-			w.nodes[1][1].publish(publication(testCell, 1, version+1, 15))
+			w.nodes[1][1].publish(publication(testCell, 1, version+1, 150))
 			if m := next(); m.Version != version+1 || m.OwnerRegion != "west" {
 				t.Fatalf("got %v", m)
 			}
@@ -150,11 +150,11 @@ func TestAStreamLeavesOutWhatATakeoverOverruled(t *testing.T) {
 		ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
 		defer hangUp()
 		next := watchers["REST"](ctx, t, w.nodes[1][0])
-		w.nodes[0][1].publish(publication(testCell, 1<<32|1, 7, 15))
+		w.nodes[0][1].publish(publication(testCell, 1<<32|1, 7, 150))
 		w.set(func() {
 			w.steps[0].Overruled = &leasepb.Zones{Zones: []uint64{uint64(testCell.Zone())}, Terms: []uint32{4}}
 		})
-		w.nodes[1][1].publish(publication(testCell, 4<<32|1, 7, 12))
+		w.nodes[1][1].publish(publication(testCell, 4<<32|1, 7, 120))
 		if m := next(); m.OwnerRegion != "west" {
 			t.Fatalf("got %v", m)
 		}
@@ -163,7 +163,7 @@ func TestAStreamLeavesOutWhatATakeoverOverruled(t *testing.T) {
 
 func publications(cells []event.Cell, version uint64) (all []board.Publication) {
 	for _, cell := range cells {
-		all = append(all, publication(cell, 1, version, 20))
+		all = append(all, publication(cell, 1, version, 200))
 	}
 	return all
 }
@@ -262,7 +262,7 @@ func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
 			return c != testCell && c.Zone() == testCell.Zone() && w.cluster.RangeOf(c) == id
 		})]
 		time.Sleep(time.Second)
-		w.nodes[0][1].publish(publication(testCell, 1, 8, 23), publication(known, 1, 3, 15))
+		w.nodes[0][1].publish(publication(testCell, 1, 8, 230), publication(known, 1, 3, 150))
 		next()
 		next()
 
@@ -275,7 +275,7 @@ func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
 				w.steps = append(w.steps, &leasepb.Step{Range: uint32(id), Term: 1, Region: uint32(event.West), CommitMs: int64(w.closed), Body: claim.Body()})
 			})
 		}
-		commit(board.Dated{Quote: publication(known, 1, 3, 15).Quote, ZoneTerm: term})
+		commit(board.Dated{Quote: publication(known, 1, 3, 150).Quote, ZoneTerm: term})
 		got := map[string]float64{}
 		for range 2 {
 			m := next()
@@ -289,7 +289,7 @@ func TestAStreamEndsASurgeThatATakeoverEnded(t *testing.T) {
 
 		commit() // a later claim repeats the term, and not the quotes
 		time.Sleep(time.Second)
-		w.nodes[1][1].publish(publication(testCell, lease.EpochOf(term, 1), 1, 12))
+		w.nodes[1][1].publish(publication(testCell, lease.EpochOf(term, 1), 1, 120))
 		if m := next(); m.Cell != testCell.String() {
 			t.Errorf("then it gave %v", m)
 		}
@@ -307,8 +307,8 @@ func TestAStreamGivesNoEpochThatReadsHaveLeftBehind(t *testing.T) {
 		other := nearby[slices.IndexFunc(nearby, func(c event.Cell) bool {
 			return c != testCell && w.cluster.RangeOf(c) == w.cluster.RangeOf(testCell)
 		})]
-		holder.publish(publication(testCell, 1<<32|1, 7, 34), publication(other, 1<<32|2, 1, 12))
-		w.set(func() { w.quotes[testCell] = publication(testCell, 1<<32|2, 7, 34) })
+		holder.publish(publication(testCell, 1<<32|1, 7, 340), publication(other, 1<<32|2, 1, 120))
+		w.set(func() { w.quotes[testCell] = publication(testCell, 1<<32|2, 7, 340) })
 		read, err := holder.Multiplier(testCell)
 		if err != nil {
 			t.Fatal(err)

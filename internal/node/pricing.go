@@ -35,6 +35,8 @@ type pricing struct {
 	// The same goes for searches of the archive, of which only one is unpacked at a time.
 	searching  *semaphore.Weighted
 	lastSearch archiveSearch
+
+	indexed indexedTerms
 }
 
 type archiveSearch struct {
@@ -163,6 +165,10 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 	}
 	if err := p.check(ctx, request); err != nil {
 		return nil, err
+	}
+	if field := register.BeyondVersion5(request); field != "" && p.node.gateway.TwinIsBefore(6) {
+		return nil, refusal.New(refusal.Invalid, "%s: %v was last heard running version 5 or earlier, which has only whole tenths and no tick: "+
+			"do without this until both regions are upgraded and connected", field, p.node.Region.Twin())
 	}
 	if err := p.checkSmoothing(ctx, request.GetPutPolicy()); err != nil {
 		return nil, err

@@ -37,8 +37,8 @@ func (c *Cluster) Flags() *flag.FlagSet {
 	f.DurationVar(&c.PriceHistory, "price-history", c.PriceHistory, "how long every publication of a multiplier is kept, up to 168h")
 	f.Var((*weights)(&c.Price.Weights), "price-weights", "default `weights` of the 1, 5 and 15 minute windows")
 	f.Uint64Var(&c.Price.Cushion, "price-cushion", c.Price.Cushion, "by default, added to demand and to supply")
-	f.Var((*tenths)(&c.Price.Max), "price-max", "by default, the highest `multiplier`")
-	f.Var((*tenths)(&c.Price.Step), "price-step", "by default, the largest `change` of a multiplier in a second")
+	f.Var((*hundredths)(&c.Price.Max), "price-max", "by default, the highest `multiplier`")
+	f.Var((*hundredths)(&c.Price.Step), "price-step", "by default, the largest `change` of a multiplier in a second")
 	return f
 }
 
@@ -134,14 +134,14 @@ func (d *optionalDuration) Set(text string) (err error) {
 	return err
 }
 
-type tenths rule.Tenths
+type hundredths rule.Hundredths
 
-func (t *tenths) String() string { return rule.Tenths(*t).String() }
+func (t *hundredths) String() string { return rule.Hundredths(*t).String() }
 
-func (t *tenths) Set(text string) error {
+func (t *hundredths) Set(text string) error {
 	multiplier, err := strconv.ParseFloat(text, 64)
 	if err == nil {
-		*(*rule.Tenths)(t), err = rule.TenthsOf(multiplier)
+		*(*rule.Hundredths)(t), err = rule.HundredthsOf(multiplier)
 	}
 	return err
 }

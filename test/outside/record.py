@@ -212,7 +212,7 @@ class Load:
                 ("invalid", "events[1]", events(good, dict(good, product="bus"))),
                 ("invalid", "product", ("GET", "/v1/cells/%s/multiplier?product=bus" % REFUSED)),
                 ("invalid", "product", ("POST", "/v1/caps", dict(max=1.0, product="bus"))),
-                ("invalid", "max", policy(max=1.25)),
+                ("invalid", "max", policy(max=1.255)),
                 ("invalid", "smoothing", policy(smoothing=1.5)),
                 ("invalid", "target", policy(target=random.choice(("riders_60 + 1", "riders_61", "1.0" + " + riders_60" * 200)))),
                 ("identity_reused", "", events(good)),

@@ -23,16 +23,17 @@ _FIRST_PATIENCE, _LONGEST_PATIENCE = 3.0, 60.0  # seconds for which the watermar
 _UNREAD_PERIOD = 0.5  # seconds
 _MAX_CELLS = 1000  # of one read
 _NUMBERS_PER_ROW = 10
-_PAR = 10  # in tenths
+_PAR = 100  # in hundredths
+_FIRST_FINE_CODE = 1 << 14
 _PINNED = math.inf  # as _Price.rises, it keeps a price at its own watermark
 
 
 class _Price(NamedTuple):
-    """A cell's publication. Its tenths are zero if only its epoch and version are known."""
+    """A cell's publication. Its value is zero if only its epoch and version are known."""
 
     epoch: int
     version: int
-    tenths: int = 0
+    value: int = 0
     previous: int = 0
     demand: int = 0
     supply: int = 0
@@ -104,7 +105,7 @@ class Mirror:
         with self._locked():
             now = self._now()
             self._check(self._watermark, now)
-            surges = [self._present(cell, now) for cell, price in self._prices.items() if price.tenths != _PAR]
+            surges = [self._present(cell, now) for cell, price in self._prices.items() if price.value != _PAR]
         return sorted(map(self._hand_over, surges), key=lambda m: (-m["multiplier"], m["cell"]))
 
     def _hand_over(self, price: dict) -> dict:
@@ -136,10 +137,10 @@ class Mirror:
         price = self._prices.get(cell) or _Price(0, 0, _PAR, _PAR, watermark=self._watermark)
         watermark = self._watermark_of(price)
         self._check(min(watermark, self._watermark), now)
-        if not price.tenths:
+        if not price.value:
             raise Error("unavailable", "the mirror has only an older multiplier than this client has seen, and can't read the cell now")
         answer = {
-            "cell": f"{cell:x}", "multiplier": price.tenths / 10, "previous": price.previous / 10, "demand": price.demand, "supply": price.supply,
+            "cell": f"{cell:x}", "multiplier": price.value / 100, "previous": price.previous / 100, "demand": price.demand, "supply": price.supply,
             "epoch": price.epoch, "version": price.version, "owner_region": price.owner[0], "owner_node": price.owner[1],
             "published_ms": price.published, "watermark_ms": watermark, "partial": now - watermark >= _FRESH_MS,
             "policy_version": price.policy, "cap": f"{price.cap:016x}" if price.cap else "", "product": self._product,
@@ -154,7 +155,7 @@ class Mirror:
                 price = old
             elif price[:2] == old[:2]:
                 price = price._replace(watermark=max(price.watermark, self._watermark_of(old)), rises=min(price.rises, old.rises))
-        if not price.tenths or (price.tenths > _PAR and not followed):
+        if not price.value or (price.value > _PAR and not followed):
             self._pin(cell, price)
             return
         if price.rises == _PINNED or (followed and price.stream != self._stream):
@@ -172,7 +173,7 @@ class Mirror:
         with self._locked():
             if m["product"] == self._product and self._holds(cell):
                 price = _Price(
-                    m["epoch"], m["version"], round(m["multiplier"] * 10), round(m["previous"] * 10), m["demand"], m["supply"], m["policy_version"],
+                    m["epoch"], m["version"], round(m["multiplier"] * 100), round(m["previous"] * 100), m["demand"], m["supply"], m["policy_version"],
                     int(m["cap"] or "0", 16), m["published_ms"], (m["owner_region"], m["owner_node"]), m["watermark_ms"], self._rises,
                 )  # fmt: skip
                 self._keep(cell, price, stream == self._stream)
@@ -250,13 +251,14 @@ class Mirror:
         for step in update["steps"]:
             owner, term, date, watermark = (step["owner_region"], step["owner_node"]), step["range_term"], step["date_ms"], step["watermark_ms"]
             numbers = [iter(_varints(base64.b64decode(step["rows"])))] * _NUMBERS_PER_ROW
-            for cell, zone_term, version, age, tenths, previous, demand, supply, policy, cap in zip(*numbers):
-                price = _Price(zone_term << 32 | term, version, tenths, previous, demand, supply, policy, cap, date - age, owner, watermark, self._rises, self._stream)
+            for cell, zone_term, version, age, value, previous, demand, supply, policy, cap in zip(*numbers):
+                value, previous = _hundredths(value), _hundredths(previous)
+                price = _Price(zone_term << 32 | term, version, value, previous, demand, supply, policy, cap, date - age, owner, watermark, self._rises, self._stream)
                 self._keep(cell, price, True)
         if update["snapshot_done"]:
             self._live = True
             for cell, price in self._prices.items():
-                if price.stream != self._stream and price.tenths != _PAR:
+                if price.stream != self._stream and price.value != _PAR:
                     self._pin(cell, price)
         if update["watermark_ms"]:
             self._node_lead = update["watermark_ms"] + int(update["age_ms"]) - time.monotonic() * 1000
@@ -283,6 +285,10 @@ class Mirror:
                 return  # they stay unread, and go stale
             for answer in filter(self._client._remember, answers):
                 self._hear(answer, stream)
+
+
+def _hundredths(code: int) -> int:
+    return code * 10 if code < _FIRST_FINE_CODE else code - _FIRST_FINE_CODE
 
 
 def _parent(cell: int, resolution: int) -> int:

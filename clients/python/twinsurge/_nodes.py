@@ -248,7 +248,7 @@ class Node:
         """Yields objects, and None for a mere sign of life, until the stream ends or has given none for timeout."""
         connection, process = self._connect(timeout), this_process()
         try:
-            response = self._request(connection, Call(path), {"Twinsurge-Keep-Alive": "true"})
+            response = self._request(connection, Call(path), {"Twinsurge-Keep-Alive": "true", "Twinsurge-Client-Version": "6"})
             try:
                 for line in response:
                     yield _decode(line) if line.strip() else None

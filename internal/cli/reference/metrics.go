@@ -59,7 +59,7 @@ func gatherMetrics() ([]*dto.MetricFamily, error) {
 		return nil, err
 	}
 	registry := metrics.NewRegistry(metrics.Node{Name: "east-1", Clock: stillClock{}, DroppedLogLines: func() uint64 { return 0 }, TargetFailures: func() uint64 { return 0 },
-		Levels: func() map[rule.Tenths]uint64 { return nil },
+		Levels: func() map[rule.Hundredths]uint64 { return nil },
 		Feeds:  func() map[string]metrics.Feed { return map[string]metrics.Feed{"RIDE_REQUEST": {}} },
 		Traffic: func() metrics.Traffic {
 			one := map[string]uint64{"kind": 1}

@@ -191,7 +191,7 @@ func DecodeQuotes(res *relaypb.Quotes, region event.Region) ([]Quote, error) {
 	for i := range quotes {
 		q, n := &quotes[i], res.Numbers[i*numbersPerQuote:]
 		q.Cell = event.Cell(n[0])
-		q.Value, q.Previous = rule.Tenths(n[1]), rule.Tenths(n[2])
+		q.Value, q.Previous = rule.Hundredths(n[1]), rule.Hundredths(n[2])
 		q.Demand, q.Supply = n[3], n[4]
 		q.Epoch, q.Version = lease.Epoch(n[5]), n[6]
 		q.Published, q.Watermark = event.Millis(n[7]), event.Millis(n[8])

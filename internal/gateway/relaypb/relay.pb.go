@@ -816,14 +816,14 @@ func (x *Listings) GetListings() []*Listings_Listing {
 }
 
 type SurveyRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Ranges      []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	Area        []uint64               `protobuf:"fixed64,2,rep,packed,name=area,proto3" json:"area,omitempty"`
-	Product     uint32                 `protobuf:"varint,3,opt,name=product,proto3" json:"product,omitempty"`
-	AboveTenths uint32                 `protobuf:"varint,4,opt,name=above_tenths,json=aboveTenths,proto3" json:"above_tenths,omitempty"`
-	After       uint64                 `protobuf:"fixed64,5,opt,name=after,proto3" json:"after,omitempty"`
-	Highest     bool                   `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
-	Limit       uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Ranges          []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Area            []uint64               `protobuf:"fixed64,2,rep,packed,name=area,proto3" json:"area,omitempty"`
+	Product         uint32                 `protobuf:"varint,3,opt,name=product,proto3" json:"product,omitempty"`
+	AboveHundredths uint32                 `protobuf:"varint,4,opt,name=above_hundredths,json=aboveHundredths,proto3" json:"above_hundredths,omitempty"`
+	After           uint64                 `protobuf:"fixed64,5,opt,name=after,proto3" json:"after,omitempty"`
+	Highest         bool                   `protobuf:"varint,6,opt,name=highest,proto3" json:"highest,omitempty"`
+	Limit           uint32                 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Who is reading: an admission.Client.
 	Client        string `protobuf:"bytes,8,opt,name=client,proto3" json:"client,omitempty"`
 	DeclaredMs    int64  `protobuf:"varint,9,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
@@ -882,9 +882,9 @@ func (x *SurveyRequest) GetProduct() uint32 {
 	return 0
 }
 
-func (x *SurveyRequest) GetAboveTenths() uint32 {
+func (x *SurveyRequest) GetAboveHundredths() uint32 {
 	if x != nil {
-		return x.AboveTenths
+		return x.AboveHundredths
 	}
 	return 0
 }
@@ -2049,16 +2049,16 @@ func (x *Listings_Listing) GetGaps() []*v1.Gap {
 }
 
 type Surveys_Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Zones         *leasepb.Zones         `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
-	WatermarkMs   int64                  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
-	Quotes        *Quotes                `protobuf:"bytes,5,opt,name=quotes,proto3" json:"quotes,omitempty"`
-	LastCell      uint64                 `protobuf:"fixed64,6,opt,name=last_cell,json=lastCell,proto3" json:"last_cell,omitempty"`
-	LastTenths    uint32                 `protobuf:"varint,7,opt,name=last_tenths,json=lastTenths,proto3" json:"last_tenths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Refusal        *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Zones          *leasepb.Zones         `protobuf:"bytes,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	WatermarkMs    int64                  `protobuf:"varint,4,opt,name=watermark_ms,json=watermarkMs,proto3" json:"watermark_ms,omitempty"`
+	Quotes         *Quotes                `protobuf:"bytes,5,opt,name=quotes,proto3" json:"quotes,omitempty"`
+	LastCell       uint64                 `protobuf:"fixed64,6,opt,name=last_cell,json=lastCell,proto3" json:"last_cell,omitempty"`
+	LastHundredths uint32                 `protobuf:"varint,7,opt,name=last_hundredths,json=lastHundredths,proto3" json:"last_hundredths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Surveys_Survey) Reset() {
@@ -2133,9 +2133,9 @@ func (x *Surveys_Survey) GetLastCell() uint64 {
 	return 0
 }
 
-func (x *Surveys_Survey) GetLastTenths() uint32 {
+func (x *Surveys_Survey) GetLastHundredths() uint32 {
 	if x != nil {
-		return x.LastTenths
+		return x.LastHundredths
 	}
 	return 0
 }
@@ -2535,32 +2535,31 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\x04 \x01(\v2\x18.twinsurge.v1.WatermarksR\n" +
 	"watermarks\x12%\n" +
-	"\x04gaps\x18\x05 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\xf7\x01\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\"\xff\x01\n" +
 	"\rSurveyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +
-	"\aproduct\x18\x03 \x01(\rR\aproduct\x12!\n" +
-	"\fabove_tenths\x18\x04 \x01(\rR\vaboveTenths\x12\x14\n" +
+	"\aproduct\x18\x03 \x01(\rR\aproduct\x12)\n" +
+	"\x10above_hundredths\x18\x04 \x01(\rR\x0faboveHundredths\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x06R\x05after\x12\x18\n" +
 	"\ahighest\x18\x06 \x01(\bR\ahighest\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x16\n" +
 	"\x06client\x18\b \x01(\tR\x06client\x12\x1f\n" +
 	"\vdeclared_ms\x18\t \x01(\x03R\n" +
-	"declaredMs\"\xf7\x02\n" +
+	"declaredMs\"\xff\x02\n" +
 	"\aSurveys\x129\n" +
 	"\asurveys\x18\x01 \x03(\v2\x1f.twinsurge.relay.Surveys.SurveyR\asurveys\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x02 \x01(\bR\n" +
-	"overloaded\x1a\x90\x02\n" +
+	"overloaded\x1a\x98\x02\n" +
 	"\x06Survey\x122\n" +
 	"\arefusal\x18\x01 \x01(\v2\x18.twinsurge.relay.RefusalR\arefusal\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
 	"\x05zones\x18\x03 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12/\n" +
 	"\x06quotes\x18\x05 \x01(\v2\x17.twinsurge.relay.QuotesR\x06quotes\x12\x1b\n" +
-	"\tlast_cell\x18\x06 \x01(\x06R\blastCell\x12\x1f\n" +
-	"\vlast_tenths\x18\a \x01(\rR\n" +
-	"lastTenths\"\xa1\x02\n" +
+	"\tlast_cell\x18\x06 \x01(\x06R\blastCell\x12'\n" +
+	"\x0flast_hundredths\x18\a \x01(\rR\x0elastHundredths\"\xa1\x02\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x12\n" +
 	"\x04area\x18\x02 \x03(\x06R\x04area\x12\x18\n" +

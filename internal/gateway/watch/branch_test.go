@@ -32,7 +32,7 @@ func currentLog(t *testing.T) *ledgertest.Log {
 func mergeSurge(t *testing.T, l *ledgertest.Log) {
 	q := board.Dated{ZoneTerm: 2}
 	q.Cell = 0x892a100d2c3ffff
-	q.Value = 20
+	q.Value = 200
 	step := board.Step{Published: []board.Dated{q}}
 	e := l.Next()
 	e.Merged = []*shardpb.Merged{{Closed: e.Closed, Steps: []*leasepb.Step{{Region: uint32(event.West), CommitMs: e.Closed, Body: step.Body()}}}}

@@ -14,7 +14,7 @@ func TestEverySurgeIsNotedHoweverManyThereAre(t *testing.T) {
 	var s surges
 	var q board.Quote
 	for cell := range event.Cell(cells) {
-		q.Cell, q.Value = cell, rule.Par+1
+		q.Cell, q.Value = cell, rule.Par+10
 		s.note(1, 0, &q)
 	}
 	if got := len(s.of(1, 0)); got != cells {
@@ -25,14 +25,14 @@ func TestEverySurgeIsNotedHoweverManyThereAre(t *testing.T) {
 // Or a stream of every zone would cost its node more for each place that has ever surged.
 func TestNothingIsKeptOfAZoneWhoseSurgesAreOver(t *testing.T) {
 	var s surges
-	note := func(r event.Range, cell event.Cell, value rule.Tenths) {
+	note := func(r event.Range, cell event.Cell, value rule.Hundredths) {
 		var q board.Quote
 		q.Cell, q.Value = cell, value
 		s.note(1, r, &q)
 	}
-	note(0, 1, rule.Par+1)
-	note(0, 2, rule.Par+1)
-	note(1, 3, rule.Par+1)
+	note(0, 1, rule.Par+10)
+	note(0, 2, rule.Par+10)
+	note(1, 3, rule.Par+10)
 	note(0, 1, rule.Par)
 	note(1, 3, rule.Par)
 	if len(s.cells[1]) != 1 || len(s.cells[1][0]) != 1 {

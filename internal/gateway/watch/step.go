@@ -23,6 +23,7 @@ type packedStep struct {
 
 	date     event.Millis // the latest of the rows, from which they count back
 	products uint64       // a bit for each that has a row
+	fine     []event.Cell // those with a row that is not in whole tenths
 	index    []row        // in order of cell
 	rows     []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
 }
@@ -49,10 +50,13 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 		for i := range list {
 			q, start := &list[i], len(rows)
 			for _, v := range [...]uint64{uint64(q.Cell.For(0)), uint64(q.ZoneTerm), q.Version, uint64(s.date - q.Published),
-				uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, q.Policy, q.Cap} {
+				uint64(q.Value.Code()), uint64(q.Previous.Code()), q.Demand, q.Supply, q.Policy, q.Cap} {
 				rows = binary.AppendUvarint(rows, v)
 			}
 			s.index = append(s.index, row{q.Cell, uint32(start), uint32(len(rows))})
+			if !q.Value.InTenths() || !q.Previous.InTenths() {
+				s.fine = append(s.fine, q.Cell)
+			}
 			s.products |= 1 << q.Cell.Product()
 		}
 	}
@@ -72,7 +76,7 @@ func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
 	const overhead, bytesPerRow = 500, 16
-	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow)
+	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow + cap(s.fine)*8)
 }
 
 // Step is the part of a step that is for one follower.
@@ -89,6 +93,14 @@ func (s Step) meets(other *Step) bool {
 	return slices.ContainsFunc(s.picked, func(r row) bool {
 		_, found := slices.BinarySearchFunc(other.picked, r.cell, compareRow)
 		return found
+	})
+}
+
+// InTenths reports whether all the step's prices are whole tenths.
+func (s Step) InTenths() bool {
+	return !slices.ContainsFunc(s.fine, func(cell event.Cell) bool {
+		_, picked := slices.BinarySearchFunc(s.picked, cell, compareRow)
+		return picked
 	})
 }
 

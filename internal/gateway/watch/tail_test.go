@@ -31,7 +31,7 @@ func TestANodeThatWakesCatchesUpBeforeItStreams(t *testing.T) {
 		defer hub.Leave(s)
 		answer := func(through int64, term uint64) []Publication {
 			q := board.Dated{ZoneTerm: 1}
-			q.Cell, q.Version, q.Value, q.Previous = event.Cell(0x892a100d2c3ffff), uint64(through), 20, 20
+			q.Cell, q.Version, q.Value, q.Previous = event.Cell(0x892a100d2c3ffff), uint64(through), 200, 200
 			step := board.Step{Published: []board.Dated{q}}
 			logs <- &relaypb.TailResponse{Head: through, Through: through, Steps: []*leasepb.Step{{Term: term, CommitMs: through, Body: step.Body()}}}
 			synctest.Wait()
@@ -101,7 +101,7 @@ func TestAStreamLearnsOfANewHolderFromItsStepsInAnyZone(t *testing.T) {
 		var log stepsLog
 		publish := func(region event.Region, node string, term uint64, cell event.Cell) {
 			q := board.Dated{ZoneTerm: zone.Term(region) + 1}
-			q.Cell, q.Version, q.Value, q.Previous = cell, 7, 20, 20
+			q.Cell, q.Version, q.Value, q.Previous = cell, 7, 200, 200
 			step := board.Step{Node: node, Published: []board.Dated{q}}
 			log = append(log, &leasepb.Step{Region: uint32(region), Term: term, Seq: 1, CommitMs: int64(len(log) + 2), Body: step.Body()})
 		}

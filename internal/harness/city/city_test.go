@@ -38,9 +38,9 @@ func TestMeasures(t *testing.T) {
 	const venue, beside, away event.Cell = 0x892a100d2c3ffff, 0x892a100d2c7ffff, 0x892a1072893ffff
 	c := &City{Cells: []event.Cell{venue, beside, away}, Venue: venue}
 	got := c.Measure(Prices{
-		venue:  {{0, 10, 14}, {104_000, 14, 29}, {107_000, 29, 32}, {167_250, 32, 30}},
-		beside: {{20_000, 10, 11}, {30_000, 11, 12}, {85_000, 12, 10}},
-		away:   {{10, 10, 20}},
+		venue:  {{0, 100, 140}, {104_000, 140, 290}, {107_000, 290, 320}, {167_250, 320, 300}},
+		beside: {{20_000, 100, 110}, {30_000, 110, 120}, {85_000, 120, 100}},
+		away:   {{10, 100, 200}},
 	}, Night{From: 10_000, Concert: 100_000, To: 150_000})
 	want := Quality{LargestGap: 2.2, LargestUsualGap: 0.4, Changes: 5, Reversed: 0.2, ConcertS: 7, Surging: 2.0 / 3, Highest: 2}
 	if got != want {

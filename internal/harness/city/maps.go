@@ -24,13 +24,13 @@ const (
 func (o *Outcome) Maps() []byte {
 	rows := []struct {
 		title string
-		shade func(Prices, event.Cell) rule.Tenths
+		shade func(Prices, event.Cell) rule.Hundredths
 	}{
-		{"before the concert", func(p Prices, cell event.Cell) rule.Tenths { return p.At(cell, o.night.Concert) }},
-		{"45 s into it", func(p Prices, cell event.Cell) rule.Tenths { return p.At(cell, o.night.Concert+intoConcert) }},
-		{"reversals", func(p Prices, cell event.Cell) rule.Tenths {
+		{"before the concert", func(p Prices, cell event.Cell) rule.Hundredths { return p.At(cell, o.night.Concert) }},
+		{"45 s into it", func(p Prices, cell event.Cell) rule.Hundredths { return p.At(cell, o.night.Concert+intoConcert) }},
+		{"reversals", func(p Prices, cell event.Cell) rule.Hundredths {
 			_, reversed := p.count(cell, o.night)
-			return rule.Par + rule.Tenths(reversed)
+			return rule.Par + rule.Tenth*rule.Hundredths(reversed)
 		}},
 	}
 	svg := new(strings.Builder)
@@ -41,7 +41,7 @@ func (o *Outcome) Maps() []byte {
 		for x, prices := range o.prices {
 			fmt.Fprintf(svg, `<g transform="translate(%d %d)"><text y="%d">%s: %s</text>`+"\n", x*panel+panel/2, y*(panel+caption)+caption+panel/2,
 				-panel/2, html.EscapeString(o.Qualities[x].Policy), row.title)
-			outlines := map[rule.Tenths]string{}
+			outlines := map[rule.Hundredths]string{}
 			for _, cell := range o.city.Cells {
 				outlines[row.shade(prices, cell)] += outline(cell)
 			}
@@ -52,7 +52,7 @@ func (o *Outcome) Maps() []byte {
 		}
 	}
 	for i := range 5 {
-		x, shade := width/2+(i-2)*100, rule.Par+rule.Tenths(10*i)
+		x, shade := width/2+(i-2)*100, rule.Par+rule.Hundredths(100*i)
 		fmt.Fprintf(svg, `<path fill="%s" d="M%d %dh100v8h-100z"/><text x="%d" y="%d">×%d, or %d</text>`, colour(shade), x-50, height-45, x, height-18, i+1, 10*i)
 	}
 	return []byte(svg.String() + "</svg>\n")
@@ -68,9 +68,9 @@ func outline(cell event.Cell) (path string) {
 }
 
 // colour is the console's.
-func colour(price rule.Tenths) string {
+func colour(price rule.Hundredths) string {
 	stops := [...][4]int{{10, 30, 58, 110}, {15, 98, 62, 168}, {20, 178, 54, 150}, {30, 240, 86, 84}, {40, 252, 160, 48}, {50, 253, 240, 138}}
-	at, i := min(int(price), 50), 1
+	at, i := min(int(price/rule.Tenth), 50), 1
 	for stops[i][0] < at {
 		i++
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	reversedWithin event.Millis = 60_000
-	concertPrice   rule.Tenths  = 30
+	reversedWithin event.Millis    = 60_000
+	concertPrice   rule.Hundredths = 300
 )
 
 // Change is a publication.
 type Change struct {
 	At       event.Millis
-	From, To rule.Tenths
+	From, To rule.Hundredths
 }
 
 func (c Change) rises() bool { return c.To > c.From }
@@ -27,7 +27,7 @@ func (c Change) rises() bool { return c.To > c.From }
 type Prices map[event.Cell][]Change
 
 // At returns the price that was in force.
-func (p Prices) At(cell event.Cell, t event.Millis) rule.Tenths {
+func (p Prices) At(cell event.Cell, t event.Millis) rule.Hundredths {
 	if i := sort.Search(len(p[cell]), func(i int) bool { return p[cell][i].At > t }); i > 0 {
 		return p[cell][i-1].To
 	}

@@ -120,7 +120,7 @@ var Bugs = []Bug{
 	{"a checkpoint leaves out the neighbours' targets", "pricing/board/rings.go",
 		"Rows: rows,", "Rows: rows[:0],", "price went astray:"},
 	{"a quote forgets its earlier moves", "pricing/board/rows.go",
-		"q.earlier[i] = rule.Tenths(in.unsigned())", "q.earlier[i] = 0 * rule.Tenths(in.unsigned())", "price moved too fast:"},
+		"q.earlier.with(i, rule.Code(", "q.earlier.with(i, 0*rule.Code(", "price moved too fast:"},
 	{"a zone overtakes its last price", "log/control/terms.go",
 		"min(o.Tip.TwinClosed(), o.Tip.Closed()) < event.Millis(g.ZonesAt)", "false", "price reset:"},
 	{"a claim leaves the other region's prices in place", "pricing/board/board.go",

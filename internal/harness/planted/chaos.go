@@ -45,7 +45,7 @@ var ChaosBugs = []ChaosBug{
 	{Bug{"a takeover starts from nothing", "pricing/publisher/priced.go",
 		"r.Board.Apply(parsed)", "if parsed.Region == r.region { r.Board.Apply(parsed) }", "price_reset"}, "takeover"},
 	{Bug{"a publication names the wrong previous", "pricing/board/quote.go",
-		"return next, next.Value != q.Value", "if stride == 2 { next.Previous = (q.Value + next.Value) / 2 }; return next, next.Value != q.Value", "price_step"}, "cut"},
+		"return next, next.Value != q.Value", "if stride == 20 { next.Previous = (q.Value + next.Value) / 2 }; return next, next.Value != q.Value", "price_step"}, "cut"},
 	{Bug{"a second's moves are not added up", "pricing/board/quote.go",
 		"left-min(left, size), ticks-min(size, 1)", "left-min(left, size, 0), ticks", "price_rate"}, "cut"},
 	{Bug{"five publications a second", "pricing/board/quote.go",

@@ -28,7 +28,7 @@ import (
 // steered plays a script in the east, under a plan that stays as it is, and gives it cells that the east prices.
 func steered(t *testing.T, bend func(*shape), script func(r *run, east *region, cells []event.Cell)) {
 	scenario(t, 1, bend, func(r *run, east, _ *region) {
-		r.prices = audit.NewPrices(1000) // it would take a drop to a cap for a step that is too large
+		r.prices = audit.NewPrices(10000) // it would take a drop to a cap for a step that is too large
 		cells, release := east.holdStill()
 		defer release()
 		script(r, east, cells)
@@ -86,7 +86,7 @@ func (g *region) published(cell event.Cell, from event.Millis) (made []board.Pub
 }
 
 // expectCeiling fails the run if, from 2 s on, the region gives a price above a ceiling that it has just acknowledged.
-func (g *region) expectCeiling(cell event.Cell, ceiling rule.Tenths, watchFor time.Duration) {
+func (g *region) expectCeiling(cell event.Cell, ceiling rule.Hundredths, watchFor time.Duration) {
 	r, due := g.run, g.run.Now()+timing.Partial
 	for end := r.Elapsed() + watchFor; r.Elapsed() < end; r.pass(10 * ms) {
 		for _, n := range g.nodes {
@@ -155,7 +155,7 @@ func TestAHolderThatWakesGivesNoPriceAboveACap(t *testing.T) {
 func TestAHolderThatWakesWithASlowClockGivesNoPriceAboveACap(t *testing.T) {
 	for phase := 20 * ms; phase < 250*ms; phase += 40 * ms {
 		scenario(t, 1, func(s *shape) { calmRegions(3, 1)(s); s.cluster.Lease = 8 * time.Second }, func(r *run, east, _ *region) {
-			r.prices = audit.NewPrices(1000) // as in steered
+			r.prices = audit.NewPrices(10000) // as in steered
 			cells, release := east.holdStill()
 			defer release()
 			r.crowd(east, cells[0], event.RideRequest)
@@ -308,7 +308,7 @@ func TestASurgeIsConfirmedByWayOfAFollowerOfTheCaps(t *testing.T) {
 				r.fail(err)
 				given := false
 				holder.confirm(got, func(confirmed bool) { given = confirmed })
-				if r.pass(20 * ms); !given || got.Value != 50 {
+				if r.pass(20 * ms); !given || got.Value != 500 {
 					r.fail(fmt.Errorf("got %v, and after 20 ms confirmed is %v", got.Value, given))
 				}
 			}
@@ -348,7 +348,7 @@ func TestAPriceClimbsWhileTheCapsKeepChanging(t *testing.T) {
 			order.GetRegister().GetSetCap().Id = fmt.Sprintf("%016x", i)
 			east.acknowledge(order)
 		}
-		if made := east.published(cell, 0); len(made) == 0 || made[len(made)-1].Value != 50 {
+		if made := east.published(cell, 0); len(made) == 0 || made[len(made)-1].Value != 500 {
 			r.fail(fmt.Errorf("streams got %+v", made))
 		}
 	})
@@ -362,7 +362,7 @@ func TestAPriceClimbsThoughTheCapsAreSlowToBeConfirmed(t *testing.T) {
 		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool { return east.holderOf(c) != east.leaderOf(0) })]
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(40 * time.Second)
-		east.expectPrice(cell, 50)
+		east.expectPrice(cell, 500)
 	})
 }
 
@@ -375,7 +375,7 @@ func twoLogsThatPause(s *shape) { calmRegions(6, 12)(s); s.cluster.Shards, s.pau
 
 func crowdedBesideTheCaps(script func(r *run, east *region, cell event.Cell)) func(r *run, east, _ *region) {
 	return func(r *run, east, _ *region) {
-		r.prices = audit.NewPrices(1000) // as in steered
+		r.prices = audit.NewPrices(10000) // as in steered
 		cells, release := east.holdStill()
 		defer release()
 		cell := cells[slices.IndexFunc(cells, func(c event.Cell) bool {
@@ -471,7 +471,7 @@ func TestAHolderWhoseClockIsAheadStillGivesASurge(t *testing.T) {
 	steered(t, calmRegions(3, 1), func(r *run, east *region, cells []event.Cell) {
 		r.crowd(east, cells[0], event.RideRequest)
 		defer east.holderOf(cells[0]).drift(2*time.Second, cells[0])()
-		if got, given := east.priceNow(cells[0]); !given || got.Value != 50 {
+		if got, given := east.priceNow(cells[0]); !given || got.Value != 500 {
 			r.fail(fmt.Errorf("got %+v", got))
 		}
 	})
@@ -530,9 +530,9 @@ func TestALoweredMaxDoesNotWaitForSmoothing(t *testing.T) {
 			r.crowd(east, cell, event.RideRequest)
 			r.pass(climbed)
 			east.acknowledge(policyOrder(1, &apiv1.Rule{Max: new(2.0), Smoothing: new(0.1)}))
-			east.expectCeiling(cell, 20, 20*time.Second)
+			east.expectCeiling(cell, 200, 20*time.Second)
 			got := east.awaitPrice(cell)
-			if _, claimed := got.Receipt.Values()["neighbours_target"]; got.Value != 20 || claimed || (got.Policy != 0) != (got.Previous > 20) {
+			if _, claimed := got.Receipt.Values()["neighbours_target"]; got.Value != 200 || claimed || (got.Policy != 0) != (got.Previous > 200) {
 				r.fail(fmt.Errorf("got %+v from %v; only a drop names the new policy, and nothing its neighbours", got.Quote, got.Receipt.Values()))
 			}
 		})
@@ -559,7 +559,7 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 				began := r.Now()
 				east.acknowledge(capOrder(1.5))
 				r.pass(timing.Fresh)
-				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 15 || made[0].Cap != 0xff || made[0].Policy != 0 {
+				if made := east.published(cell, began); len(made) != 1 || made[0].Value != 150 || made[0].Cap != 0xff || made[0].Policy != 0 {
 					r.fail(fmt.Errorf("streams got %+v, and not the drop to the cap", made))
 				}
 			})
@@ -570,7 +570,7 @@ func TestACapBringsDownAPriceThatHasNoRuleToGoBy(t *testing.T) {
 // The rebuilt region's first step comes before it has heard any neighbour.
 func TestADropToACapAfterARebuildHasTheNeighboursTargets(t *testing.T) {
 	scenario(t, 1, calmRegions(3, 8), func(r *run, east, west *region) {
-		r.prices = audit.NewPrices(1000)
+		r.prices = audit.NewPrices(10000)
 		cells, release := east.holdStill()
 		release()
 		east.acknowledge(policyOrder(1, &apiv1.Rule{Smoothing: new(0.1)}))
@@ -599,7 +599,7 @@ func TestADropToACapHasEveryInputOfItsPolicy(t *testing.T) {
 	steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
 		cell, _, mend := east.withARangeDown(cells)
 		defer mend()
-		if made := east.dropToACapWithNoEarlierRule(cell); len(made) != 1 || made[0].Value != 15 || made[0].Receipt.Values()["neighbours_target"] != 1 {
+		if made := east.dropToACapWithNoEarlierRule(cell); len(made) != 1 || made[0].Value != 150 || made[0].Receipt.Values()["neighbours_target"] != 1 {
 			r.fail(fmt.Errorf("streams got %+v, and not a drop with its neighbours' target", made))
 		}
 	})
@@ -610,12 +610,12 @@ func TestADropToACapBesideARangeThatIsDownInBothRegionsHasEveryInput(t *testing.
 		cell, _, mend := east.withARangeDownInBothRegions(cells)
 		defer mend()
 		made := east.dropToACapWithNoEarlierRule(cell)
-		if len(made) != 1 || made[0].Value != 15 {
+		if len(made) != 1 || made[0].Value != 150 {
 			r.fail(fmt.Errorf("streams got %+v, and not a drop", made))
 		} else if inputs := made[0].Receipt.Values(); made[0].Policy != 0 && inputs["neighbours_target"] == 0 {
 			r.fail(fmt.Errorf("the drop's inputs are %v", inputs))
 		}
-		if got, ok := east.priceNow(cell); !ok || got.Value != 15 || r.Now()-got.Watermark < timing.Partial {
+		if got, ok := east.priceNow(cell); !ok || got.Value != 150 || r.Now()-got.Watermark < timing.Partial {
 			r.fail(fmt.Errorf("a read gives %+v, and not the cap's price as a partial one", got))
 		}
 	})

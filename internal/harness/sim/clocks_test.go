@@ -28,7 +28,7 @@ func withASurge(t *testing.T, seeds uint64, script func(r *run, g *region)) {
 		g := r.regions[r.shape.cluster.Home(crowded.Zone())]
 		r.crowd(g, crowded, event.RideRequest)
 		r.pass(15 * time.Second)
-		g.expectPrice(crowded, 50)
+		g.expectPrice(crowded, 500)
 		script(r, g)
 	})
 }
@@ -57,7 +57,7 @@ func (r *run) watchSurge(d time.Duration) {
 			if !n.Running() {
 				continue
 			}
-			if got, err := n.Prices.Multiplier(crowded); err == nil && (got.Value != 50 || got.Published > r.Now()+timing.Ahead) {
+			if got, err := n.Prices.Multiplier(crowded); err == nil && (got.Value != 500 || got.Published > r.Now()+timing.Ahead) {
 				r.fail(fmt.Errorf("%s gives %+v", n.Name, got))
 			}
 		}
@@ -113,7 +113,7 @@ func TestALogDoesNotFollowClocksThatItsTwinContradicts(t *testing.T) {
 				g.moveClocks(-time.Hour)
 				r.watchSurge(5 * time.Second)
 				g.expectTimely()
-				g.expectPrice(crowded, 50)
+				g.expectPrice(crowded, 500)
 				if got := g.awaitPrice(crowded + 1<<18); got.Published > r.Now()+timing.Ahead {
 					r.fail(fmt.Errorf("a price is dated by the wrong clocks: %+v", got))
 				}
@@ -430,7 +430,7 @@ func TestBothRegionsThatStartedAheadServeAgain(t *testing.T) {
 			}
 			r.watchSurge(10 * time.Second)
 			r.expect(10*time.Second, r.unhealthy)
-			g.expectPrice(crowded, 50)
+			g.expectPrice(crowded, 500)
 		})
 	}
 }
@@ -621,8 +621,8 @@ func TestPricesGoOnWithOneNodeDeadAndAnotherBehind(t *testing.T) {
 			if behind, refusing := r.Now()-g.closed(), g.leader().shards()[0].Refusing; behind > timing.Partial || refusing != "" {
 				r.fail(fmt.Errorf("commit time is %d ms behind, and the leader says %q", behind, refusing))
 			}
-			g.expectPrice(crowded, 50)
-			g.expectPrice(crowded+1<<18, 50)
+			g.expectPrice(crowded, 500)
+			g.expectPrice(crowded+1<<18, 500)
 			slow.ClockError += time.Hour
 			dead.start()
 			heal()

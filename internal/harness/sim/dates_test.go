@@ -218,7 +218,7 @@ func TestPricesArePartialWhileOneOfTheTwinsTwoClocksHoldsAPausedLogBack(t *testi
 		slow.ClockError = 0
 		dead.start()
 		r.pass(15 * time.Second)
-		east.expectPrice(cells[0], 50)
+		east.expectPrice(cells[0], 500)
 	})
 }
 
@@ -542,7 +542,7 @@ func TestNoPriceIsDatedByAnUptimeThatTrailsRightClocks(t *testing.T) {
 			}
 			east.twin().moveClocks(3600 * ms)
 			r.pass(15 * time.Second)
-			east.expectPrice(cells[0], 50)
+			east.expectPrice(cells[0], 500)
 		})
 	}
 }

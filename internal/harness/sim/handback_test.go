@@ -115,7 +115,7 @@ func slowClimbs(nodes int) func(*shape) {
 	return func(s *shape) {
 		calmRegions(nodes, 1)(s)
 		quietly(s)
-		s.tuning.TrimSlack, s.cluster.Price.Step = time.Hour, 1
+		s.tuning.TrimSlack, s.cluster.Price.Step = time.Hour, 10
 	}
 }
 

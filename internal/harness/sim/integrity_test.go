@@ -250,7 +250,7 @@ func TestHistoriesAgreeAfterAnOverrideOrStatusSaysSo(t *testing.T) {
 		r.await(east.leaderless)
 		r.pass(60 * time.Second)
 		r.await(r.unhealthy)
-		listed := func(g *region) (values []rule.Tenths) {
+		listed := func(g *region) (values []rule.Hundredths) {
 			for _, n := range g.present() {
 				if v, _, err := n.Prices.PriceHistory(r.shape.cluster.RangeOf(cell)); err == nil {
 					records, _ := v.Between(cell, 1, r.Now()-20_000, 1000)

@@ -77,7 +77,7 @@ func TestAMovingPriceStaysFreshThoughEveryNodeIsShortOfCPU(t *testing.T) {
 
 // expectAMovingPriceFresh watches a price for 20 s, and calls disturb about every 2 s.
 func (g *region) expectAMovingPriceFresh(disturb func()) {
-	g.run.prices = audit.NewPrices(1000) // the policy has larger steps than the default
+	g.run.prices = audit.NewPrices(10000) // the policy has larger steps than the default
 	cells, release := g.holdStill()
 	defer release()
 	g.climbSlowly(cells[0])

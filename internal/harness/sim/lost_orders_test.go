@@ -21,10 +21,10 @@ func TestOnlyALaterLossExcusesACapThatHadNotCrossed(t *testing.T) {
 		"a loss before it crossed": {after: []loss{{kept: 99}}, excused: true},
 	} {
 		g, judge := &region{lost: c.before}, &audit.Steering{Excuses: excuses.Tally{}}
-		judge.AddCap(&audit.Cap{ID: 1, Max: 11, Set: g.acknowledged(100)})
+		judge.AddCap(&audit.Cap{ID: 1, Max: 110, Set: g.acknowledged(100)})
 		g.lost = append(g.lost, c.after...)
 		var above board.Publication
-		above.Value, above.Watermark = 12, 100
+		above.Value, above.Watermark = 120, 100
 		if err := judge.Saw(&above); (err == nil) != c.excused {
 			t.Errorf("%s: %v", name, err)
 		}

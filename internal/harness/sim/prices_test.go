@@ -54,7 +54,7 @@ func (g *region) awaitPrice(cell event.Cell) (got board.Publication) {
 	return got
 }
 
-func (g *region) expectPrice(cell event.Cell, want rule.Tenths) {
+func (g *region) expectPrice(cell event.Cell, want rule.Hundredths) {
 	if got := g.awaitPrice(cell); got.Value != want {
 		g.run.fail(fmt.Errorf("%s published %+v, not %d tenths", g.id, got, want))
 	}
@@ -67,14 +67,14 @@ func TestZoneMovedAfterACutKeepsItsPrice(t *testing.T) {
 		owner := r.regions[r.shape.cluster.Home(cell.Zone())]
 		r.crowd(owner, cell, event.RideRequest)
 		r.pass(15 * time.Second)
-		owner.expectPrice(cell, 50)
+		owner.expectPrice(cell, 500)
 		heal := cutRegions(owner, 0)
 		r.crowd(owner, cell, event.DriverAvailable)
 		r.pass(15 * time.Second)
-		owner.expectPrice(cell, 10)
+		owner.expectPrice(cell, 100)
 		heal()
 		owner.insist(&shardpb.Order{What: &shardpb.Order_HandOver{HandOver: uint64(cell.Zone())}}, func() {})
-		owner.twin().expectPrice(cell, 10)
+		owner.twin().expectPrice(cell, 100)
 	})
 }
 
@@ -145,7 +145,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 					r.fail(fmt.Errorf("price jumped: %s published %+v after %+v", n.Name, got, last))
 				}
 				if last.Epoch != 0 && got.Epoch != last.Epoch {
-					if handovers++; got.Value > 10 {
+					if handovers++; got.Value > 100 {
 						surged++
 					}
 				}
@@ -159,7 +159,7 @@ func TestAPlannedHandoverMovesNoPrice(t *testing.T) {
 }
 
 // valueBefore follows the history from the last price that was read, as no read may give one that was made just before a handover.
-func (g *region) valueBefore(got, last board.Publication) rule.Tenths {
+func (g *region) valueBefore(got, last board.Publication) rule.Hundredths {
 	value, version := last.Value, last.Version
 	if got.Epoch != last.Epoch && got.Version > version+1 {
 		for _, p := range g.publications(got.Cell, 0) {
@@ -678,7 +678,7 @@ func TestAHolderThatWakesGivesNoPriceAboveItsCeiling(t *testing.T) {
 				}
 			}
 			r.pass(timing.Failover)
-			owner.expectPrice(cell, 49)
+			owner.expectPrice(cell, 490)
 		})
 	}
 }
@@ -703,7 +703,7 @@ func TestANewHolderGivesNoPriceAboveItsCeiling(t *testing.T) {
 			}
 			r.pass(ms)
 		}
-		owner.expectPrice(cell, 49)
+		owner.expectPrice(cell, 490)
 	})
 }
 

@@ -33,22 +33,23 @@ type shape struct {
 	weather          world.Weather
 	skew             time.Duration // of each clock, either way
 
-	sources    int
-	sendEvery  time.Duration
-	resend     float64       // the share of sends that repeat old events
-	repeats    bool          // senders say much the same again, and the feed combines it
-	vouching   bool          // every sender does for its source; otherwise most batches have digests
-	signals    bool          // see declareSomething
-	varied     bool          // see vary
-	wildClocks bool          // see jumpManyClocks
-	adrift     bool          // no machine calls its clock synchronised; otherwise all do, right or wrong
-	pauses     bool          // see addPauses
-	warm       bool          // the storm waits for the cluster to form
-	longCut    time.Duration // before the storm; it heals in the middle of that
-	stormFor   time.Duration
-	again      bool // a second storm meets what the first left behind
-	faultEvery time.Duration
-	faults     []fault
+	sources     int
+	sendEvery   time.Duration
+	resend      float64       // the share of sends that repeat old events
+	repeats     bool          // senders say much the same again, and the feed combines it
+	vouching    bool          // every sender does for its source; otherwise most batches have digests
+	signals     bool          // see declareSomething
+	varied      bool          // see vary
+	experiments bool          // see FirstExperimentSeed
+	wildClocks  bool          // see jumpManyClocks
+	adrift      bool          // no machine calls its clock synchronised; otherwise all do, right or wrong
+	pauses      bool          // see addPauses
+	warm        bool          // the storm waits for the cluster to form
+	longCut     time.Duration // before the storm; it heals in the middle of that
+	stormFor    time.Duration
+	again       bool // a second storm meets what the first left behind
+	faultEvery  time.Duration
+	faults      []fault
 }
 
 func drawShape(w *world.World) shape {

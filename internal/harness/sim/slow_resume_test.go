@@ -129,7 +129,7 @@ func TestAReplicaThatIsPastThePricesOfASlowResumeSaysSo(t *testing.T) {
 		r.pass(10 * time.Second)
 		all, _, err := r.recall(cell)
 		r.fail(err)
-		dropped := slices.DeleteFunc(all, func(h recollection) bool { return h.listed[len(h.listed)-1].Value != 11 })
+		dropped := slices.DeleteFunc(all, func(h recollection) bool { return h.listed[len(h.listed)-1].Value != 110 })
 		if len(dropped) != 4 {
 			r.fail(fmt.Errorf("after the rebuild, %d of 4 replicas have the drop", len(dropped)))
 		}

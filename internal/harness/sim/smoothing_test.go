@@ -83,7 +83,7 @@ func (g *region) ownTarget(cell event.Cell) uint64 {
 	for w, weight := range price.Weights {
 		demand, supply = demand+weight*uint64(read.Windows[w].Riders), supply+weight*uint64(read.Windows[w].Drivers)
 	}
-	return min(max(10*demand/supply, 10), uint64(price.Max))
+	return min(max(10*demand/supply, 10), uint64(price.Max/rule.Tenth))
 }
 
 var errUnpriced = errors.New("nobody prices")
@@ -100,7 +100,7 @@ cells:
 				for _, c := range around(cell, 1) {
 					twelfths += r.regions[n.Region].ownTarget(c)
 				}
-				if want := rule.Tenths(twelfths / 12); got.Value != want {
+				if want := 10 * rule.Hundredths(twelfths/12); got.Value != want {
 					return fmt.Errorf("%s gives %v for %v, from %v, and not %v", n.Name, got.Value, cell, got.Receipt.Values(), want)
 				}
 				continue cells
@@ -118,26 +118,26 @@ func TestSmoothingAtTheEdgeOfARegion(t *testing.T) {
 		east.smooth()
 		r.crowd(east, ours, event.RideRequest)
 		r.pass(15 * time.Second)
-		east.expectPrice(ours, 30)
-		west.expectPrice(theirs, 13)
+		east.expectPrice(ours, 300)
+		west.expectPrice(theirs, 130)
 
 		// In a cut each region goes by the events that it has, in its own cells and in their neighbours.
 		heal := cutRegions(east, 0)
 		r.crowd(east, ours, event.DriverAvailable)
 		r.pass(15 * time.Second)
-		east.expectPrice(ours, 10)
-		west.expectPrice(theirs, 13)
+		east.expectPrice(ours, 100)
+		west.expectPrice(theirs, 130)
 		r.fail(smoothed())
 		heal()
 		r.expect(15*time.Second, func() error { r.pass(5 * time.Second); return smoothed() })
-		west.expectPrice(theirs, 10)
+		west.expectPrice(theirs, 100)
 
 		// Announcements are repeated before they lapse.
 		r.crowdOf(1000, west, theirs, event.RideRequest, r.Now())
 		r.pass(15 * time.Second)
 		version := east.awaitPrice(ours).Version
 		r.pass(4 * time.Minute)
-		if got := east.awaitPrice(ours); got.Value != 13 || got.Version != version {
+		if got := east.awaitPrice(ours); got.Value != 130 || got.Version != version {
 			r.fail(fmt.Errorf("%+v is not version %d", got, version))
 		}
 	})
@@ -295,7 +295,7 @@ func TestAPriceClimbsOnAndStaysFreshAsSmoothingComesAndGoes(t *testing.T) {
 				r.fail(fmt.Errorf("after %d policies, a watermark was %d ms old", i+1, oldest))
 			}
 		}
-		if got := east.awaitPrice(cell); got.Value < 35 {
+		if got := east.awaitPrice(cell); got.Value < 350 {
 			r.fail(fmt.Errorf("in 6 s it has climbed only to %+v", got))
 		}
 	})
@@ -314,7 +314,7 @@ func TestASmoothedPriceRestsThroughARestart(t *testing.T) {
 			r.await(r.unhealthy)
 		}
 		r.pass(5 * time.Second)
-		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 130 {
 			r.fail(fmt.Errorf("price went astray: %+v came after %+v", got, before))
 		}
 	})
@@ -335,7 +335,7 @@ func TestASmoothedPriceRestsThroughARestartOfEveryNode(t *testing.T) {
 		}
 		r.await(r.unhealthy)
 		r.pass(5 * time.Second)
-		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+		if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 130 {
 			r.fail(fmt.Errorf("price went astray: %+v came after %+v", got, before))
 		}
 	})
@@ -379,7 +379,7 @@ func TestANeighboursTargetOutlastsItsSilence(t *testing.T) {
 				trouble(r, east)
 				r.await(r.unhealthy)
 				r.pass(5 * time.Second)
-				if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 13 {
+				if got := east.awaitPrice(silent); got.Quote != before.Quote || got.Value != 130 {
 					r.fail(fmt.Errorf("%+v came after %+v", got, before))
 				}
 			})
@@ -428,7 +428,7 @@ func (r *run) steadySurge() {
 	cells := around(centre, 2)
 	for _, cell := range cells {
 		quiet := slices.DeleteFunc(around(cell, 1), func(c event.Cell) bool { return c == cell || slices.Contains(surging, c) })
-		means[cell] = rule.MeanOf(rule.Tenths(6*50-40*len(quiet)), 6).Float()
+		means[cell] = rule.MeanOf(rule.Hundredths(6*500-400*len(quiet)), 6).Float()
 	}
 	r.every(100*ms, func() {
 		for _, n := range r.nodes() {
@@ -522,7 +522,7 @@ func TestSmoothingElsewhereAgesNoPrice(t *testing.T) {
 }
 
 // expectFreshClimb has a cell surge, and holds both its reads and its publications to a second.
-func (g *region) expectFreshClimb(cell event.Cell, to rule.Tenths) {
+func (g *region) expectFreshClimb(cell event.Cell, to rule.Hundredths) {
 	r, began := g.run, g.run.Now()
 	r.crowd(g, cell, event.RideRequest)
 	if oldest := g.oldestPrice(cell, 12*time.Second); oldest >= timing.Overloaded {
@@ -540,12 +540,12 @@ func TestARangeThatIsDownHoldsBackOnlyItsSmoothedNeighbours(t *testing.T) {
 	for name, c := range map[string]struct {
 		rule      *apiv1.Rule
 		restarted bool // so that the holder doesn't know the policy before
-		want      rule.Tenths
+		want      rule.Hundredths
 	}{
-		"unsmoothed":                  {smoothingElsewhere, false, 50},
-		"unsmoothed, at a new holder": {smoothingElsewhere, true, 50},
-		"smoothed":                    {&apiv1.Rule{Smoothing: new(0.5)}, false, 30},
-		"smoothed, at a new holder":   {&apiv1.Rule{Smoothing: new(0.5)}, true, 30},
+		"unsmoothed":                  {smoothingElsewhere, false, 500},
+		"unsmoothed, at a new holder": {smoothingElsewhere, true, 500},
+		"smoothed":                    {&apiv1.Rule{Smoothing: new(0.5)}, false, 300},
+		"smoothed, at a new holder":   {&apiv1.Rule{Smoothing: new(0.5)}, true, 300},
 	} {
 		t.Run(name, func(t *testing.T) {
 			steered(t, calmRegions(7, 32), func(r *run, east *region, cells []event.Cell) {
@@ -579,10 +579,10 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAndSaysSo(t *testing.T) {
 				r.fail(fmt.Errorf("%+v vouches for the policy of %d", got, commit))
 			}
 		}
-		east.expectPrice(cell, 50)
+		east.expectPrice(cell, 500)
 		mend()
 		r.pass(30 * time.Second)
-		east.expectPrice(cell, 30)
+		east.expectPrice(cell, 300)
 	})
 }
 
@@ -601,12 +601,12 @@ func TestACellBesideARangeThatIsDownKeepsItsRuleAtAHolderThatHasJustStarted(t *t
 		r.pass(10 * time.Second)
 		r.crowd(east, cell, event.RideRequest)
 		r.pass(15 * time.Second)
-		if got, given := east.priceNow(cell); !given || got.Value != 40 || got.Watermark >= commit {
+		if got, given := east.priceNow(cell); !given || got.Value != 400 || got.Watermark >= commit {
 			r.fail(fmt.Errorf("got %+v, and not 4.0 as of before %d", got, commit))
 		}
 		mend()
 		r.pass(30 * time.Second)
-		east.expectPrice(cell, 30)
+		east.expectPrice(cell, 300)
 	})
 }
 
@@ -643,7 +643,7 @@ func TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown(t *testin
 		if oldest := east.oldestPrice(cell, 5*time.Second); oldest >= timing.Partial {
 			r.fail(fmt.Errorf("a price was %d ms old, or refused for as long", oldest))
 		}
-		east.expectPrice(cell, 13)
+		east.expectPrice(cell, 130)
 
 		r.pass(2 * timing.Checkpoint)
 		for _, name := range east.replicasOf(cell) {
@@ -651,11 +651,11 @@ func TestACellIsSmoothedByTheTwinsTargetsWhileItsNeighboursRangeIsDown(t *testin
 			east.find(name).start()
 		}
 		r.pass(10 * time.Second)
-		east.expectPrice(cell, 13)
+		east.expectPrice(cell, 130)
 
 		east.acknowledge(policyOrder(2, &apiv1.Rule{Smoothing: new(0.5), Max: new(2.5)}))
 		r.pass(5 * time.Second)
-		east.expectPrice(cell, 11)
+		east.expectPrice(cell, 110)
 		began := r.Now()
 		mend()
 		r.pass(30 * time.Second)
@@ -685,7 +685,7 @@ func TestSmoothingBeginsThroughAFailoverWithNoPartialPrice(t *testing.T) {
 		if oldest := east.oldestPrice(cell, 10*time.Second); oldest >= timing.Partial {
 			r.fail(fmt.Errorf("a price was %d ms old", oldest))
 		}
-		east.expectPrice(cell, 30)
+		east.expectPrice(cell, 300)
 	})
 }
 
@@ -743,7 +743,7 @@ func TestAWithdrawalThatAnOverrideLostIsMadeAgain(t *testing.T) {
 				east.smooth()
 				r.crowdOf(1000, east, surging, event.RideRequest, r.Now())
 				r.pass(15 * time.Second)
-				east.expectPrice(silent, 13)
+				east.expectPrice(silent, 130)
 
 				// The policy reaches every log, but no step is made by it until the neighbour's replicas are down.
 				for _, name := range east.replicasOf(surging) {
@@ -768,7 +768,7 @@ func TestAWithdrawalThatAnOverrideLostIsMadeAgain(t *testing.T) {
 				r.await(east.refusesEvents)
 				east.acknowledge(policyOrder(3, &apiv1.Rule{Smoothing: new(0.5), Target: new("1.0")}))
 				r.pass(5 * time.Second)
-				east.expectPrice(silent, 10)
+				east.expectPrice(silent, 100)
 			})
 		})
 	}

@@ -44,7 +44,10 @@ func (r *run) someScope() (areas []string, product string, scope audit.Scope) {
 func (g *region) setSomeCap() {
 	r := g.run
 	areas, product, scope := r.someScope()
-	k := &audit.Cap{ID: r.Rand.Uint64() | 1, Max: world.Pick[rule.Tenths](r.World, 10, 11, 13, 20), Scope: scope}
+	k := &audit.Cap{ID: r.Rand.Uint64() | 1, Max: world.Pick[rule.Hundredths](r.World, 100, 110, 130, 200), Scope: scope}
+	if r.shape.experiments {
+		k.Max += world.Pick[rule.Hundredths](r.World, 0, 1, 5)
+	}
 	r.steering.AddCap(k)
 	id := fmt.Sprintf("%016x", k.ID)
 	set := &registerpb.Request_SetCap{SetCap: &apiv1.SetCapRequest{Id: id, Max: k.Max.Float(), Areas: areas, Product: product}}
@@ -70,17 +73,28 @@ func (g *region) putSomePolicy() {
 	p, put := new(audit.Policy), &apiv1.PutPolicyRequest{RequestId: r.Rand.Uint64() | 1}
 	for range r.Rand.IntN(5) {
 		areas, product, scope := r.someScope()
-		t := audit.Rule{Scope: scope, Max: world.Pick[rule.Tenths](r.World, 10, 12, 50, 10_000), Step: world.Pick[rule.Tenths](r.World, 1, 3, 5),
-			Cushion: world.Pick[uint32](r.World, 1, 30, 1<<20), Smoothing: world.Pick(r.World, 0, 0, 0, 0.5, 1)}
-		p.Rules = append(p.Rules, t)
-		put.Rules = append(put.Rules, &apiv1.Rule{Areas: areas, Product: product, Max: new(t.Max.Float()), Step: new(t.Step.Float()),
+		t := audit.Rule{Scope: scope, Max: world.Pick[rule.Hundredths](r.World, 100, 120, 500, 100_000), Step: world.Pick[rule.Hundredths](r.World, 10, 30, 50),
+			Tick: rule.Tenth, Cushion: world.Pick[uint32](r.World, 1, 30, 1<<20), Smoothing: world.Pick(r.World, 0, 0, 0, 0.5, 1)}
+		asked := &apiv1.Rule{Areas: areas, Product: product, Max: new(t.Max.Float()), Step: new(t.Step.Float()),
 			Cushion: &t.Cushion, Smoothing: &t.Smoothing, Deadband: new(world.Pick(r.World, 0, 0.3)),
-			Weights: world.Pick(r.World, nil, []uint32{0, 0, 1}, []uint32{1 << 20, 1 << 20, 1 << 20})})
+			Weights: world.Pick(r.World, nil, []uint32{0, 0, 1}, []uint32{1 << 20, 1 << 20, 1 << 20})}
+		if r.shape.experiments {
+			r.experiment(&t, asked)
+		}
+		p.Rules, put.Rules = append(p.Rules, t), append(put.Rules, asked)
 	}
 	r.steering.AddPolicy(p)
 	g.askWithCopies(&registerpb.Request{Call: &registerpb.Request_PutPolicy{PutPolicy: put}}, func(reply *registerpb.Reply) {
 		r.fail(r.steering.Stored(p, reply.Policy.GetVersion(), g.acknowledged(reply.Policy.GetCommitMs())))
 	})
+}
+
+// experiment gives a rule some of the fields that came with version 6, as the judge has it and as it is sent.
+func (r *run) experiment(t *audit.Rule, asked *apiv1.Rule) {
+	t.Tick = world.Pick[rule.Hundredths](r.World, 1, 5, 10, 30, 100)
+	t.Max = world.Pick(r.World, t.Max, 125, 277)
+	t.Step = world.Pick(r.World, t.Step, 7, 25)
+	asked.Tick, asked.Max, asked.Step = new(t.Tick.Float()), new(t.Max.Float()), new(t.Step.Float())
 }
 
 // askWithCopies sends a request at once, and twice more as a slow network or a client's retry would deliver it.

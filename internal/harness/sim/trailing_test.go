@@ -104,8 +104,8 @@ func TestAHolderThatCannotReachTheLeaderOfTheCapsStillGivesASurge(t *testing.T) 
 					r.pass(100 * ms)
 				}
 				east.acknowledge(capOrder(2))
-				east.expectCeiling(cell, 20, 4*time.Second)
-				east.expectPrice(cell, 20)
+				east.expectCeiling(cell, 200, 4*time.Second)
+				east.expectPrice(cell, 200)
 			})
 		})
 	}

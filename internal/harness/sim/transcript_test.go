@@ -35,7 +35,7 @@ func TestHandovers(t *testing.T) {
 		const cell = event.Cell(0x892a100d2c3ffff + 3<<18)
 		scenario(t, 1, func(s *shape) {
 			s.wildClocks, s.weather, s.skew, s.cluster.Lease = false, world.Weather{}, 0, 2*time.Second
-			s.cluster.Price.Step = 4
+			s.cluster.Price.Step = 40
 			s.local, s.far, s.disk, s.cluster.ZoneHomes = ms, 40*ms, ms, map[event.Cell]event.Region{cell.Zone(): event.East}
 		}, func(r *run, east, _ *region) {
 			r.pass(15 * time.Second)

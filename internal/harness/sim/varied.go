@@ -6,14 +6,19 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/harness/sim/world"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
 // From FirstVariedSeed on, and likewise after FirstGrowingSeed and FirstPassiveSeed, the use varies too. Earlier seeds replay as they always have.
 const FirstVariedSeed = 250_000_000
 
+// From FirstExperimentSeed on, and likewise after those two, caps and policies have the fields that came with version 6 as well.
+const FirstExperimentSeed = 375_000_000
+
 // vary adds products, other resolutions, caps and policies, hung disks and thin links.
 func (s *shape) vary(seed uint64) {
 	s.varied, s.cluster.Products = true, event.Products{"pool", "xl"}
+	s.experiments = seed%FirstGrowingSeed >= FirstExperimentSeed
 	s.cluster.Resolution = [...]int{9, 5, 8, 12}[seed%19%4]
 	s.cluster.RangeResolution = min(s.cluster.RangeResolution, s.cluster.Resolution-1)
 	for range 1 + len(s.faults)/8 {
@@ -29,7 +34,7 @@ func (r *run) varyUse() {
 	}
 	r.clients.cells = append(cells, cells[0].For(1), world.Pick(r.World, cells...).For(2))
 	r.steering = &audit.Steering{Excuses: r.excuses,
-		Default: audit.Rule{Max: cluster.Price.Max, Step: cluster.Price.Step, Cushion: uint32(cluster.Price.Cushion)}}
+		Default: audit.Rule{Max: cluster.Price.Max, Step: cluster.Price.Step, Tick: rule.Tenth, Cushion: uint32(cluster.Price.Cushion)}}
 	r.prices.Steering = r.steering
 	r.every(world.Pick(r.World, time.Second, 4*time.Second), r.steerSomething)
 }

@@ -177,7 +177,7 @@ func TestLosingTheWitnessAgesNoPrice(t *testing.T) {
 		revive := killWitness(east, 0)
 		r.crowd(east, cell, event.RideRequest)
 		without := east.oldestPrice(cell, 10*time.Second)
-		east.expectPrice(cell, 50)
+		east.expectPrice(cell, 500)
 		revive()
 		r.crowd(east, cell, event.DriverAvailable)
 		if oldest := max(without, east.oldestPrice(cell, 8*time.Second)); oldest >= 2000 {

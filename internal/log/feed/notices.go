@@ -14,10 +14,14 @@ import (
 type Notice struct {
 	Cell event.Cell
 	Side grid.Side // of Cell, at which the one lies that the word is about
-	Word uint16
+	Word uint32    // of 17 bits
 }
 
-const noticeBytes = 11
+const (
+	noticeBytes = 11
+	// highWordBit, in the byte of the Side, is the Word's seventeenth.
+	highWordBit = 1 << 6
+)
 
 // These sides mark a Notice that is for every range. Its Word is then the range that it comes from.
 const (
@@ -32,7 +36,7 @@ const borrowedSide grid.Side = 1 << 7
 // Complete is the Notice by which a range tells all others that it has said everything that a policy calls for.
 // With the policy zero, it takes that back.
 func Complete(r event.Range, policy uint64) Notice {
-	return Notice{event.Cell(policy), completeSide, uint16(r)}
+	return Notice{event.Cell(policy), completeSide, uint32(r)}
 }
 
 // Completes returns the arguments of Complete, if that made n.
@@ -41,7 +45,7 @@ func (n Notice) Completes() (r event.Range, policy uint64, ok bool) {
 }
 
 // Retract is the Notice by which a range takes back every word about its cells.
-func Retract(r event.Range) Notice { return Notice{Side: retractSide, Word: uint16(r)} }
+func Retract(r event.Range) Notice { return Notice{Side: retractSide, Word: uint32(r)} }
 
 // Retracts returns the argument of Retract, if that made n.
 func (n Notice) Retracts() (r event.Range, ok bool) {
@@ -51,7 +55,7 @@ func (n Notice) Retracts() (r event.Range, ok bool) {
 // Summary is the Notice that begins a step's summary: all the words that a range has said under a policy, repeated for the other region.
 // With the policy zero, it takes the last summary back.
 func Summary(r event.Range, policy uint64) Notice {
-	return Notice{event.Cell(policy), summarySide, uint16(r)}
+	return Notice{event.Cell(policy), summarySide, uint32(r)}
 }
 
 // Summarizes returns the arguments of Summary, if that made n.
@@ -66,7 +70,8 @@ func (n Notice) Borrowed() (_ grid.Side, ok bool) {
 
 // Append packs n.
 func (n Notice) Append(packed []byte) []byte {
-	return binary.LittleEndian.AppendUint16(append(binary.LittleEndian.AppendUint64(packed, uint64(n.Cell)), byte(n.Side)), n.Word)
+	side := byte(n.Side) | byte(n.Word>>16&1)*highWordBit
+	return binary.LittleEndian.AppendUint16(append(binary.LittleEndian.AppendUint64(packed, uint64(n.Cell)), side), uint16(n.Word))
 }
 
 // Notices is what Append has packed.
@@ -78,7 +83,8 @@ func (ns Notices) Len() int { return len(ns) / noticeBytes }
 // At returns one of them.
 func (ns Notices) At(i int) Notice {
 	ns = ns[i*noticeBytes:][:noticeBytes]
-	return Notice{event.Cell(binary.LittleEndian.Uint64(ns)), grid.Side(ns[8]), binary.LittleEndian.Uint16(ns[9:])}
+	word := uint32(ns[8]/highWordBit&1)<<16 | uint32(binary.LittleEndian.Uint16(ns[9:]))
+	return Notice{event.Cell(binary.LittleEndian.Uint64(ns)), grid.Side(ns[8] &^ highWordBit), word}
 }
 
 // All yields them in order.

@@ -27,7 +27,7 @@ type Node struct {
 	Clock  actor.Clock
 	Report func() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy)
 	// Levels counts cells by their multipliers. It may be nil.
-	Levels func() map[rule.Tenths]uint64
+	Levels func() map[rule.Hundredths]uint64
 	// The rest may be nil too.
 	DroppedLogLines func() uint64
 	TargetFailures  func() uint64
@@ -174,8 +174,8 @@ func (s scrape) budget(b *apiv1.BudgetStatus) {
 	}
 }
 
-func (s scrape) levels(cells map[rule.Tenths]uint64) {
-	for _, bound := range []rule.Tenths{10, 12, 15, 20, 30, 50, math.MaxUint16} {
+func (s scrape) levels(cells map[rule.Hundredths]uint64) {
+	for _, bound := range []rule.Hundredths{100, 120, 150, 200, 300, 500, math.MaxUint32} {
 		var atOrBelow uint64
 		for level, n := range cells {
 			if level <= bound {
@@ -183,7 +183,7 @@ func (s scrape) levels(cells map[rule.Tenths]uint64) {
 			}
 		}
 		label := bound.String()
-		if bound == math.MaxUint16 {
+		if bound == math.MaxUint32 {
 			label = "+Inf"
 		}
 		s.by("at_most", label).gauge("cells_priced", "Cells whose multiplier is no higher than `at_most`, in the ranges whose leases this node holds. A region's nodes add up to all the active cells of both regions' zones.", atOrBelow)

@@ -39,13 +39,13 @@ func TestTheDefaultPriceCanBeWrittenOut(t *testing.T) {
 
 func TestTargets(t *testing.T) {
 	in := rule.Inputs{Riders: [3]uint32{11, 12, 13}, Drivers: [3]uint32{14, 15, 16}, Requests: [3]uint64{17, 18, 19}, Trips: [3]uint64{20, 21, 22}, FreeDrivers: 23}
-	cases := map[string]rule.Tenths{
-		"free_drivers / 10.0": 23, "4.1": 41, "2.39": 23, "-7.0": 10, "1e300": 50, "trips_60 > 3 ? math.least(2.0, 3.0, riders_60) : 1.0": 20, "math.sqrt(drivers_900)": 40,
+	cases := map[string]rule.Hundredths{
+		"free_drivers / 10.0": 230, "4.1": 410, "2.39": 230, "-7.0": 100, "1e300": 500, "trips_60 > 3 ? math.least(2.0, 3.0, riders_60) : 1.0": 200, "math.sqrt(drivers_900)": 400,
 		"1.0 / (trips_60 - 20.0)": rule.Failed, "math.sqrt(-1.0)": rule.Failed, "double(1 / (int(trips_60) - 20))": rule.Failed, "[1.5][int(trips_60)]": rule.Failed,
 	}
 	for i, name := range []string{"riders", "drivers", "requests", "trips"} {
 		for w, seconds := range []int{60, 300, 900} {
-			cases[fmt.Sprintf("%s_%d / 10.0", name, seconds)] = rule.Tenths(11 + 3*i + w)
+			cases[fmt.Sprintf("%s_%d / 10.0", name, seconds)] = 10 * rule.Hundredths(11+3*i+w)
 		}
 	}
 	for text, want := range cases {
@@ -122,8 +122,8 @@ func TestATargetReadsWhatSignalsKeep(t *testing.T) {
 	}
 	for _, c := range []struct {
 		mean, last float64
-		want       rule.Tenths
-	}{{0, 0, rule.Par}, {1, 0, 25}, {0, 1, 10}, {1.25, 0, 27}, {1, -1, 35}, {1 << 40, 1<<40 - 2, 35}, {1, 0, 25}} {
+		want       rule.Hundredths
+	}{{0, 0, rule.Par}, {1, 0, 250}, {0, 1, 100}, {1.25, 0, 270}, {1, -1, 350}, {1 << 40, 1<<40 - 2, 350}, {1, 0, 250}} {
 		in := &rule.Inputs{Signals: []float64{c.mean, c.last}}
 		own := r.Own(in)
 		want := map[string]float64{"own_target": c.want.Float(), "eta_mean_300": c.mean, "eta_sum_last_60": c.last}

@@ -55,6 +55,11 @@ func (c *Copy) Update(u *pb.Update) bool {
 	return true
 }
 
+// Book indexes the Copy's policy, and its caps that are in force.
+func (c *Copy) Book(cluster *rule.Cluster) (*rule.Book, error) {
+	return c.bookBy(c.Closed, cluster, compileOrFail)
+}
+
 // NoSuchPolicy refuses a version that neither the Copy nor its region's Archive has. A version says when and where it was put: see putPolicy.
 func (c *Copy) NoSuchPolicy(version uint64, here event.Region) error {
 	put := event.Millis(version / 2)

@@ -81,7 +81,7 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 }
 
 func parseCap(in *apiv1.Cap, cluster *rule.Cluster) (c rule.Cap, err error) {
-	if c.Max, err = rule.TenthsOf(in.Max); err != nil {
+	if c.Max, err = rule.HundredthsOf(in.Max); err != nil {
 		return c, fmt.Errorf("max: %w", err)
 	} else if c.Max < rule.Par {
 		return c, errors.New("max: it is needed, and must be at least 1.0, which turns surge off")
@@ -124,18 +124,8 @@ func (t targets) formula(text string, cluster *rule.Cluster, compile compiler) (
 
 func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error) {
 	c.Rule = cluster.Price
-	if in.Max != nil {
-		if c.Max, err = rule.TenthsOf(*in.Max); err != nil {
-			return c, fmt.Errorf("max: %w", err)
-		}
-	}
-	if in.Step != nil {
-		if c.Step, err = rule.TenthsOf(*in.Step); err != nil {
-			return c, fmt.Errorf("step: %w", err)
-		}
-	}
-	if c.Deadband, err = rule.TenthsOf(in.GetDeadband()); err != nil {
-		return c, fmt.Errorf("deadband: %w", err)
+	if err = cmp.Or(setPrice(&c.Max, "max", in.Max), setPrice(&c.Step, "step", in.Step), setPrice(&c.Tick, "tick", in.Tick), setPrice(&c.Deadband, "deadband", in.Deadband)); err != nil {
+		return c, err
 	}
 	c.Smoothing = in.GetSmoothing()
 	if in.Cushion != nil {
@@ -151,6 +141,16 @@ func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error)
 		c.Scope, err = parseScope(in.Areas, in.Product, cluster)
 	}
 	return c, err
+}
+
+// setPrice leaves a number as it is unless the field is given.
+func setPrice(number *rule.Hundredths, field string, given *float64) (err error) {
+	if given == nil {
+		return nil
+	} else if *number, err = rule.HundredthsOf(*given); err != nil {
+		return fmt.Errorf("%s: %w", field, err)
+	}
+	return nil
 }
 
 func parseScope(areas []string, name string, cluster *rule.Cluster) (s rule.Scope, err error) {

@@ -2,6 +2,7 @@ package rule
 
 import (
 	"math"
+	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 )
@@ -49,7 +50,7 @@ type Clause struct {
 type Cap struct {
 	ID uint64
 	Scope
-	Max Tenths
+	Max Hundredths
 }
 
 // Book finds a cell's Terms by walking down H3's hierarchy for as long as any area lies
@@ -65,8 +66,8 @@ type Book struct {
 	// Recall indexes one of the Past's policies, without caps. It returns nil if this node can't price by it.
 	Recall func(version uint64) *Book
 
-	rules []Rule   // the policy's, and then the default
-	caps  []uint64 // their IDs, after a zero for none
+	clauses []Clause // the policy's, and then the default
+	caps    []Cap    // after a zero one for none
 
 	forAll    trie
 	byProduct map[event.Product]*trie // those that name one
@@ -82,7 +83,7 @@ type trie struct {
 // match is the first rule and the lowest cap that hold an area.
 type match struct {
 	rule, cap int32
-	ceiling   Tenths
+	ceiling   Hundredths
 }
 
 func (m match) with(o match) match {
@@ -95,8 +96,8 @@ func (m match) with(o match) match {
 
 // NewBook indexes valid rules, and the caps in force. Cells that no clause matches get the fallback.
 func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
-	none := match{rule: int32(len(policy.Clauses)), ceiling: math.MaxUint16}
-	b := &Book{Version: policy.Version, caps: []uint64{0}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
+	none := match{rule: int32(len(policy.Clauses)), ceiling: math.MaxUint32}
+	b := &Book{Version: policy.Version, clauses: append(slices.Clip(policy.Clauses), Clause{Rule: fallback}), caps: []Cap{{}}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
 	add := func(s Scope, m match) {
 		t := &b.forAll
 		if s.Product != nil {
@@ -108,7 +109,6 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 		t.add(s.Areas, m, none)
 	}
 	for i, c := range policy.Clauses {
-		b.rules = append(b.rules, c.Rule)
 		if b.Smooths = b.Smooths || c.Smoothing != 0; c.Formula != nil {
 			b.Reads |= c.Formula.Reads
 			for _, v := range c.Formula.Signals {
@@ -117,9 +117,8 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 		}
 		add(c.Scope, match{rule: int32(i), ceiling: none.ceiling})
 	}
-	b.rules = append(b.rules, fallback)
 	for _, c := range caps {
-		b.caps = append(b.caps, c.ID)
+		b.caps = append(b.caps, c)
 		add(c.Scope, match{none.rule, int32(len(b.caps) - 1), c.Max})
 	}
 	b.forAll.handDown(0, b.forAll.bases[:])
@@ -181,7 +180,7 @@ func (t *trie) find(cell event.Cell) match {
 // For returns the terms of a cell.
 func (b *Book) For(cell event.Cell) Terms {
 	m := b.find(cell)
-	return b.terms(&b.rules[m.rule], m)
+	return b.terms(&b.clauses[m.rule].Rule, m)
 }
 
 // Capped returns a cell's terms by b's caps, and a rule from elsewhere.
@@ -199,7 +198,7 @@ func (b *Book) find(cell event.Cell) match {
 
 func (b *Book) terms(r *Rule, m match) Terms {
 	if m.ceiling < r.Max {
-		return Terms{r, m.ceiling, b.caps[m.cap]}
+		return Terms{r, m.ceiling, b.caps[m.cap].ID}
 	}
 	return Terms{r, r.Max, 0}
 }

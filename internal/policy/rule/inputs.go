@@ -87,7 +87,7 @@ func (s Set) All(yield func(Variable) bool) {
 type Receipt string
 
 // Receipt records the arguments of Own and of Target.
-func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
+func (r *Rule) Receipt(in *Inputs, own Hundredths, neighbours Mean) Receipt {
 	var has Set
 	if r.Formula != nil {
 		has = r.Formula.Reads.With(ownTarget)
@@ -108,9 +108,9 @@ func (r *Rule) Receipt(in *Inputs, own Tenths, neighbours Mean) Receipt {
 	for v := range has.All {
 		switch v {
 		case ownTarget:
-			packed = binary.AppendUvarint(packed, uint64(own))
+			packed = binary.AppendUvarint(packed, uint64(own.Code()))
 		case neighboursTarget:
-			packed = binary.AppendUvarint(packed, uint64(neighbours))
+			packed = binary.AppendUvarint(packed, uint64(encode(uint32(neighbours), firstFineMean)))
 		default:
 			packed = binary.AppendUvarint(packed, in.Read(v))
 		}
@@ -147,9 +147,9 @@ func (r Receipt) Values() map[string]float64 {
 	for v := range (Set(next()) & (2<<FreeDrivers - 1)).All {
 		switch n := next(); v {
 		case ownTarget:
-			values[names[v]] = Tenths(n).Float()
+			values[names[v]] = Code(n).Price().Float()
 		case neighboursTarget:
-			values[names[v]] = Mean(n).Float()
+			values[names[v]] = Mean(decode(uint32(n), firstFineMean)).Float()
 		default:
 			values[names[v]] = float64(n)
 		}

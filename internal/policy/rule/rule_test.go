@@ -44,8 +44,8 @@ func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
 		var policy Policy
 		var caps []Cap
 		for i := range random.IntN(12) {
-			policy.Clauses = append(policy.Clauses, Clause{drawScope(random), Rule{Cushion: uint64(i), Max: Par + Tenths(random.IntN(50))}})
-			caps = append(caps, Cap{uint64(i + 1), drawScope(random), Par + Tenths(random.IntN(50))})
+			policy.Clauses = append(policy.Clauses, Clause{drawScope(random), Rule{Cushion: uint64(i), Max: Par + Hundredths(random.IntN(50))}})
+			caps = append(caps, Cap{uint64(i + 1), drawScope(random), Par + Hundredths(random.IntN(50))})
 		}
 		book := NewBook(Default(), policy, caps)
 		for range 200 {
@@ -71,25 +71,25 @@ func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
 }
 
 func TestTargetNamesOnlyACapThatHoldsItDown(t *testing.T) {
-	terms := NewBook(Default(), Policy{}, []Cap{{ID: 7, Max: 20}}).For(0x892a100d2c3ffff)
+	terms := NewBook(Default(), Policy{}, []Cap{{ID: 7, Max: 200}}).For(0x892a100d2c3ffff)
 	for _, c := range []struct {
 		demand, supply uint64
-		target         Tenths
+		target         Hundredths
 		heldBy         uint64
-	}{{0, 0, Par, 0}, {0, 900, Par, 0}, {54, 30, 14, 0}, {30, 0, 20, 0}, {33, 0, 20, 7}, {1 << 50, 0, 20, 7}} {
+	}{{0, 0, Par, 0}, {0, 900, Par, 0}, {54, 30, 140, 0}, {30, 0, 200, 0}, {33, 0, 200, 7}, {1 << 50, 0, 200, 7}} {
 		if target, heldBy := terms.Target(terms.Ratio(c.demand, c.supply), 0); target != c.target || heldBy != c.heldBy {
 			t.Errorf("%+v: got %v, held by %d", c, target, heldBy)
 		}
 	}
 }
 
-func TestTenthsAreNeverRounded(t *testing.T) {
-	for _, bad := range []float64{1.25, -1, 1e9, math.NaN(), math.Inf(1)} {
-		if got, err := TenthsOf(bad); err == nil {
+func TestHundredthsAreNeverRounded(t *testing.T) {
+	for _, bad := range []float64{1.255, -1, 1e9, math.NaN(), math.Inf(1)} {
+		if got, err := HundredthsOf(bad); err == nil {
 			t.Errorf("%v was taken for %v", bad, got)
 		}
 	}
-	if got, err := TenthsOf(float64(float32(2.3))); got != 23 {
+	if got, err := HundredthsOf(float64(float32(2.3))); got != 230 {
 		t.Errorf("2.3 was taken for %v: %v", got, err)
 	}
 }
@@ -101,7 +101,7 @@ func BenchmarkFor(b *testing.B) {
 	var caps []Cap
 	for i := range 1000 {
 		policy.Clauses = append(policy.Clauses, Clause{Scope{Areas: drawAreas(random, 3, 4)}, Default()})
-		caps = append(caps, Cap{uint64(i + 1), Scope{Areas: drawAreas(random, 3, 4)}, 20})
+		caps = append(caps, Cap{uint64(i + 1), Scope{Areas: drawAreas(random, 3, 4)}, 200})
 	}
 	book, cells := NewBook(Default(), policy, caps), drawAreas(random, 1<<16, 9)
 	for i := 0; b.Loop(); i++ {
@@ -110,9 +110,9 @@ func BenchmarkFor(b *testing.B) {
 }
 
 func TestAPriceRestsInTheDeadbandButObeysCapsAndReturnsToPar(t *testing.T) {
-	terms := Terms{Rule: &Rule{Deadband: 3}, Ceiling: 30}
-	for _, c := range []struct{ price, target, goal Tenths }{
-		{20, 22, 20}, {20, 18, 20}, {20, 23, 23}, {20, 17, 17}, {11, Par, Par}, {31, 30, 30}, {31, 29, 30}, {20, Failed, 20}, {40, Failed, 30},
+	terms := Terms{Rule: &Rule{Deadband: 30}, Ceiling: 300}
+	for _, c := range []struct{ price, target, goal Hundredths }{
+		{200, 220, 200}, {200, 180, 200}, {200, 230, 230}, {200, 170, 170}, {110, Par, Par}, {310, 300, 300}, {310, 290, 300}, {200, Failed, 200}, {400, Failed, 300},
 	} {
 		if goal := terms.Goal(c.price, c.target); goal != c.goal {
 			t.Errorf("%+v: got %v", c, goal)

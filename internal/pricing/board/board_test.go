@@ -22,29 +22,29 @@ const (
 
 var cluster = &settings.Cluster{ZoneHomes: map[event.Cell]event.Region{stadium.Zone(): event.East}}
 
-func termsOf(step, ceiling rule.Tenths) rule.Terms {
-	return rule.Terms{Rule: &rule.Rule{Max: 50, Step: step}, Ceiling: ceiling}
+func termsOf(step, ceiling rule.Hundredths) rule.Terms {
+	return rule.Terms{Rule: &rule.Rule{Max: 500, Step: step, Tick: rule.Tenth}, Ceiling: ceiling}
 }
 
 func TestBorrowedTargetsStandOnlyUntilTheRangeHasAnnouncedItsOwn(t *testing.T) {
 	b := New(cluster)
 	oneRange := event.Partitioner{Ranges: 1}
 	mean := func() rule.Mean { return b.Rings.Around(stadium, b.Rings.Of(stadium), oneRange) }
-	b.Rings.Set(stadium, 1, 20)
+	b.Rings.Set(stadium, 1, 200)
 	b.Rings.Complete(0, 1, 5)
 	own := mean()
 	if b.Rings.Borrow(0, oneRange, 5) != nil {
 		t.Fatal("it borrows what it has")
 	}
-	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 2, 50)
-	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 3, 40) // replaces the last summary
+	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 2, 500)
+	b.Rings.Borrow(0, oneRange, 7).Set(stadium, 3, 400) // replaces the last summary
 	saved := b.Snapshot()()
 	b = New(cluster)
 	if err := b.Restore(saved); err != nil {
 		t.Fatal(err)
 	}
 	b.Rings.Complete(0, 1, 6)
-	if want := rule.MeanOf(5*rule.Par+40, 6); mean() != want || b.Rings.CompleteForAll() != 7 || b.Rings.CompleteFor(0) != 6 {
+	if want := rule.MeanOf(5*rule.Par+400, 6); mean() != want || b.Rings.CompleteForAll() != 7 || b.Rings.CompleteFor(0) != 6 {
 		t.Fatalf("the mean is %v, not %v, of %+v", mean(), want, b.Rings)
 	}
 	if b.Rings.Complete(0, 1, 7); mean() != own || b.Rings.borrowed != nil {
@@ -53,14 +53,14 @@ func TestBorrowedTargetsStandOnlyUntilTheRangeHasAnnouncedItsOwn(t *testing.T) {
 }
 
 func TestAClimbSpreadsEachSecondsStepOverItsTicks(t *testing.T) {
-	for step, want := range map[rule.Tenths][]rule.Tenths{
-		5:  {12, 13, 14, 15, 17, 18, 19, 20},
-		2:  {11, 12, 12, 12, 13, 14, 14, 14},
-		20: {15, 20, 25, 30, 35, 40, 45, 50},
+	for step, want := range map[rule.Hundredths][]rule.Hundredths{
+		50:  {120, 130, 140, 150, 170, 180, 190, 200},
+		20:  {110, 120, 120, 120, 130, 140, 140, 140},
+		200: {150, 200, 250, 300, 350, 400, 450, 500},
 	} {
-		q, got := New(cluster).Quote(stadium), []rule.Tenths(nil)
+		q, got := New(cluster).Quote(stadium), []rule.Hundredths(nil)
 		for tick := range event.Millis(len(want)) {
-			if next, moved := q.Toward(50, termsOf(step, 50), noon+tick*Tick); moved {
+			if next, moved := q.Toward(500, termsOf(step, 500), noon+tick*Tick); moved {
 				q = next
 			}
 			got = append(got, q.Value)
@@ -74,18 +74,18 @@ func TestAClimbSpreadsEachSecondsStepOverItsTicks(t *testing.T) {
 // Each owner may add a tick to a date that is ahead.
 func TestAMovingPriceWaitsForItsDateButADropDoesNot(t *testing.T) {
 	q := New(cluster).Quote(stadium)
-	q, _ = q.Toward(50, termsOf(5, 50), noon+Tick)
-	if next, moved := q.Toward(50, termsOf(5, 50), noon); moved {
+	q, _ = q.Toward(500, termsOf(50, 500), noon+Tick)
+	if next, moved := q.Toward(500, termsOf(50, 500), noon); moved {
 		t.Errorf("it went on to %+v", next)
 	}
-	if next, _ := q.Toward(11, termsOf(5, 11), noon); next.Value != 11 {
+	if next, _ := q.Toward(110, termsOf(50, 110), noon); next.Value != 110 {
 		t.Errorf("a cap gave %+v", next)
 	}
 }
 
 func TestTheOtherRegionsRingsAreKeptUntilTheseAreComplete(t *testing.T) {
 	b := New(cluster)
-	_, ring := b.Rings.Set(stadium, 1, 40)
+	_, ring := b.Rings.Set(stadium, 1, 400)
 	b.Rings.Complete(0, 1, 7)
 	for _, region := range []event.Region{event.West, event.West, event.East} { // a rebuild, a restart, and a rebuild back
 		saved := b.Snapshot()()
@@ -105,17 +105,17 @@ func TestTheOtherRegionsRingsAreKeptUntilTheseAreComplete(t *testing.T) {
 func TestNoSecondHoldsMoreThanAStep(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		step, now := rule.Tenths(1+random.IntN(12)), noon
+		step, now := rule.Hundredths(1+random.IntN(120)), noon
 		q, published := New(cluster).Quote(stadium), []Quote(nil)
 		for range 200 {
 			now += event.Millis(random.IntN(700) - 200)
-			if next, moved := q.Toward(rule.Tenths(10+random.IntN(41)), termsOf(step, 50), now); moved {
+			if next, moved := q.Toward(rule.Hundredths(100+random.IntN(401)), termsOf(step, 500), now); moved {
 				q = logged(t, &Step{Published: []Dated{{Quote: next}}}).Published[0].Quote
 				published = append(published, q)
 			}
 		}
 		for i, last := range published {
-			moved, count := rule.Tenths(0), 0
+			moved, count := rule.Hundredths(0), 0
 			for _, q := range published[:i+1] {
 				if last.Published-q.Published < 1000 {
 					moved, count = moved+distance(q.Value, q.Previous), count+1
@@ -129,15 +129,15 @@ func TestNoSecondHoldsMoreThanAStep(t *testing.T) {
 }
 
 func TestAPriceThatWasDatedByAClockFarAheadStillMoves(t *testing.T) {
-	q := Quote{numbers: numbers{Value: 11, Previous: 10, Published: noon + 3_600_000}}
-	if next, moved := q.Toward(50, termsOf(1, 50), noon); !moved || next.Published-q.Published < 1000 {
+	q := Quote{numbers: numbers{Value: 110, Previous: 100, Published: noon + 3_600_000}}
+	if next, moved := q.Toward(500, termsOf(10, 500), noon); !moved || next.Published-q.Published < 1000 {
 		t.Errorf("got %+v", next)
 	}
 }
 
 func TestACeilingActsAtOnce(t *testing.T) {
-	q := Quote{numbers: numbers{Value: 50, Previous: 45, Published: noon}}
-	if next, _ := q.Toward(15, termsOf(5, 15), noon); next.Value != 15 {
+	q := Quote{numbers: numbers{Value: 500, Previous: 450, Published: noon}}
+	if next, _ := q.Toward(150, termsOf(50, 150), noon); next.Value != 150 {
 		t.Errorf("got %+v", next)
 	}
 }
@@ -151,8 +151,8 @@ func logged(t *testing.T, s *Step) *Step {
 	return read
 }
 
-func dated(n int, term zone.Term, version uint64, value rule.Tenths) Dated {
-	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 11, Published: noon}, Basis{Policy: version % 2}}, term,
+func dated(n int, term zone.Term, version uint64, value rule.Hundredths) Dated {
+	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 110, Published: noon}, Basis{Policy: version % 2}}, term,
 		rule.Receipt(strings.Repeat("r", int(value)%4*5))}
 }
 
@@ -167,12 +167,12 @@ func contents(b *Board) map[event.Cell]Quote {
 // The west takes over having seen only the east's first step.
 func TestBoardsAgreeHoweverTheRegionsStepsInterleave(t *testing.T) {
 	east := []*Step{
-		{Published: []Dated{dated(0, 1, 1, 12)}},
-		{Published: []Dated{dated(0, 1, 2, 13), dated(1, 1, 1, 12)}},
-		{Published: []Dated{dated(2, 1, 1, 12)}}}
+		{Published: []Dated{dated(0, 1, 1, 120)}},
+		{Published: []Dated{dated(0, 1, 2, 130), dated(1, 1, 1, 120)}},
+		{Published: []Dated{dated(2, 1, 1, 120)}}}
 	west := []*Step{
-		{Region: event.West, Claim: zone.Table{zone.AllOf(event.East): 4}, Restated: []Dated{dated(0, 4, 1, 12)}},
-		{Region: event.West, Published: []Dated{dated(2, 4, 1, 11)}}}
+		{Region: event.West, Claim: zone.Table{zone.AllOf(event.East): 4}, Restated: []Dated{dated(0, 4, 1, 120)}},
+		{Region: event.West, Published: []Dated{dated(2, 4, 1, 110)}}}
 	want := map[event.Cell]Quote{stadium: west[0].Restated[0].Quote, stadium + 2<<18: west[1].Published[0].Quote}
 	wantInAnyOrder(t, east, west, want)
 }
@@ -181,14 +181,14 @@ func TestBoardsAgreeHoweverTheRegionsStepsInterleave(t *testing.T) {
 func TestAClaimOnAllOfAHomeSparesTheStepsOfAZoneThatHasMoved(t *testing.T) {
 	all := zone.AllOf(event.East)
 	east := []*Step{
-		{Published: []Dated{dated(0, 1, 1, 12)}},
+		{Published: []Dated{dated(0, 1, 1, 120)}},
 		{Claim: zone.Table{all: 35, stadium.Zone(): 36}},
 		{Claim: zone.Table{all: 69, stadium.Zone(): 70}}}
 	west := []*Step{
-		{Region: event.West, Claim: zone.Table{stadium.Zone(): 2}, Restated: []Dated{dated(0, 2, 1, 12)}},
-		{Region: event.West, Published: []Dated{dated(0, 2, 2, 13)}}}
+		{Region: event.West, Claim: zone.Table{stadium.Zone(): 2}, Restated: []Dated{dated(0, 2, 1, 120)}},
+		{Region: event.West, Published: []Dated{dated(0, 2, 2, 130)}}}
 	wantInAnyOrder(t, east, west, map[event.Cell]Quote{stadium: west[1].Published[0].Quote})
-	takeover := &Step{Claim: zone.Table{all: 87}, Restated: []Dated{dated(0, 87, 1, 12)}}
+	takeover := &Step{Claim: zone.Table{all: 87}, Restated: []Dated{dated(0, 87, 1, 120)}}
 	wantInAnyOrder(t, append(east, takeover), west, map[event.Cell]Quote{stadium: takeover.Restated[0].Quote})
 }
 
@@ -214,19 +214,19 @@ func wantInAnyOrder(t *testing.T, east, west []*Step, want map[event.Cell]Quote)
 
 func TestAForgottenCellsVersionDoesNotFall(t *testing.T) {
 	b := New(cluster)
-	b.Apply(&Step{Published: []Dated{dated(0, 1, 7, rule.Par), dated(1, 1, 9, 15), dated(2, 1, 3, rule.Par)}})
+	b.Apply(&Step{Published: []Dated{dated(0, 1, 7, rule.Par), dated(1, 1, 9, 150), dated(2, 1, 3, rule.Par)}})
 	if b.Forget(noon); b.Len() != 3 {
 		t.Fatal("it forgot a recent quote")
 	}
 	b.Forget(noon + 1)
-	if q := b.Quote(stadium); q.Version <= 7 || q.Published != 0 || b.Len() != 1 || b.Quote(stadium+1<<18).Value != 15 {
+	if q := b.Quote(stadium); q.Version <= 7 || q.Published != 0 || b.Len() != 1 || b.Quote(stadium+1<<18).Value != 150 {
 		t.Fatalf("got %+v, of %+v", q, contents(b))
 	}
 }
 
 // FuzzStep applies any bytes that parse. The Board must then come back whole from a checkpoint.
 func TestOnlyABareClaimIsQuoteless(t *testing.T) {
-	one := []Dated{dated(0, 1, 1, 12)}
+	one := []Dated{dated(0, 1, 1, 120)}
 	for i, s := range []Step{{Afresh: true}, {Published: one}, {Restated: one}, {Carried: one}, {Reaffirmed: one}} {
 		if got := Quoteless(&leasepb.Step{Body: s.Body()}); got != (i == 0) {
 			t.Errorf("%+v is quoteless: %v", s, got)
@@ -235,7 +235,7 @@ func TestOnlyABareClaimIsQuoteless(t *testing.T) {
 }
 
 func FuzzStep(f *testing.F) {
-	f.Add((&Step{Published: []Dated{dated(0, 1, 1, 12), dated(5, 3, 2, 50)}, Claim: zone.Table{1: 3}, Restated: []Dated{dated(1, 3, 1, 12)}}).Body())
+	f.Add((&Step{Published: []Dated{dated(0, 1, 1, 120), dated(5, 3, 2, 500)}, Claim: zone.Table{1: 3}, Restated: []Dated{dated(1, 3, 1, 120)}}).Body())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		s, b := new(Step), New(cluster)
 		if s.Parse(&leasepb.Step{Body: body}) != nil {
@@ -252,10 +252,10 @@ func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
 	b, random := New(cluster), rand.New(rand.NewPCG(1, 2))
 	receipts := map[event.Cell]rule.Receipt{}
 	for i := range 5000 {
-		q := dated(random.IntN(50), 1, 1, rule.Par+rule.Tenths(random.IntN(8)))
+		q := dated(random.IntN(50), 1, 1, rule.Par+rule.Hundredths(random.IntN(8)))
 		b.Apply(logged(t, &Step{Published: []Dated{q}}))
 		receipts[q.Cell] = q.Receipt
-		b.Rings.Set(q.Cell, grid.Side(random.IntN(7)), rule.Par+rule.Tenths(random.IntN(2)*random.IntN(9990)))
+		b.Rings.Set(q.Cell, grid.Side(random.IntN(7)), rule.Par+rule.Hundredths(random.IntN(2)*random.IntN(99_900)))
 		if i%100 == 0 {
 			b.Forget(noon)
 			b.Rings.Complete(0, 1, 1)
@@ -276,9 +276,9 @@ func TestReceiptsAndRingsSurviveAnyUseAndACheckpoint(t *testing.T) {
 
 func TestAnAnnouncementThatIsNotRepeatedLapses(t *testing.T) {
 	var rings Rings
-	rings.Set(stadium, 1, 40)
+	rings.Set(stadium, 1, 400)
 	for age, want := range []float64{2, 2, 1.5, 1.5} {
-		rings.Set(stadium, 2, 40)
+		rings.Set(stadium, 2, 400)
 		for range 5 { // while the other range is silent
 			rings.Complete(0, 2, 1)
 			rings.Age()
@@ -306,7 +306,7 @@ func TestNoSecondHoldsMoreThanAStepThoughTheLogPostponesSome(t *testing.T) {
 	q, now, published := New(cluster).Quote(stadium), noon, []Quote(nil)
 	for range 2000 {
 		now += event.Millis(random.IntN(300))
-		next, moved := q.Toward(rule.Tenths(10+random.IntN(41)), termsOf(5, 50), NextTick(now))
+		next, moved := q.Toward(rule.Hundredths(100+random.IntN(401)), termsOf(50, 500), NextTick(now))
 		if !moved {
 			continue
 		}
@@ -319,11 +319,11 @@ func TestNoSecondHoldsMoreThanAStepThoughTheLogPostponesSome(t *testing.T) {
 			t.Fatalf("%+v was committed at %d", q, now)
 		}
 		published = append(slices.DeleteFunc(published, func(old Quote) bool { return q.Published-old.Published >= second }), q)
-		var total rule.Tenths
+		var total rule.Hundredths
 		for _, recent := range published {
 			total += distance(recent.Value, recent.Previous)
 		}
-		if total > 5 || len(published) > ticksPerSecond {
+		if total > 50 || len(published) > ticksPerSecond {
 			t.Fatalf("one second has %+v", published)
 		}
 	}

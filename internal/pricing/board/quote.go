@@ -36,10 +36,30 @@ type numbers struct {
 	Demand, Supply  uint64
 	Version         uint64 // counts the cell's publications, whoever made them
 	Published       event.Millis
-	Value, Previous rule.Tenths
-	// earlier is how far the price moved at each tick before Published, the latest first.
-	// It travels with the quote, so that the limit on steps holds across owners.
-	earlier [ticksPerSecond - 1]rule.Tenths
+	Value, Previous rule.Hundredths
+	// earlier travels with the quote, so that the limit on steps holds across owners.
+	earlier moves
+}
+
+// moves is how far a price moved at each of the ticks before a publication, in its second. The latest is in the lowest bits.
+type moves uint64
+
+const (
+	earlierTicks = ticksPerSecond - 1
+	moveBits     = 64 / earlierTicks
+)
+
+func (m moves) at(i int) rule.Hundredths {
+	return rule.Hundredths(m >> (i * moveBits) & (1<<moveBits - 1))
+}
+
+func (m moves) with(i int, size rule.Hundredths) moves {
+	return m | moves(size)%(1<<moveBits)<<(i*moveBits)
+}
+
+// after returns the moves as they are seen some ticks later.
+func (m moves) after(ticks event.Millis) moves {
+	return m << (min(ticks, earlierTicks) * moveBits) & (1<<(earlierTicks*moveBits) - 1)
 }
 
 // Basis names what a Quote was priced by.
@@ -100,17 +120,15 @@ func (p *Publication) ConfirmedBy(c *lease.Confirmed) bool {
 //
 // A second's allowance is spread over its ticks. A price that took it all at once would
 // stand off its target for the rest of the second, under a watermark that grew old.
-func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (next Quote, moved bool) {
+func (q *Quote) Toward(target rule.Hundredths, terms rule.Terms, now event.Millis) (next Quote, moved bool) {
 	next.Cell, next.Version, next.Previous = q.Cell, q.Version+1, q.Value
 	next.Published = max(NextTick(now), q.Published+Tick) // the last owner's clock may have been ahead
 	if now < q.Published && q.Published <= now+second && q.Value <= terms.Ceiling {
 		next.Value = q.Value
 		return next, false // or a price that keeps moving would stay ahead of the time, and get further with each owner
 	}
-	moves := [...]rule.Tenths{distance(q.Value, q.Previous), q.earlier[0], q.earlier[1]}
-	if rested := (next.Published-q.Published)/Tick - 1; rested < event.Millis(len(next.earlier)) {
-		copy(next.earlier[rested:], moves[:])
-	}
+	rested := (next.Published-q.Published)/Tick - 1
+	next.earlier = q.earlier.after(1).with(0, distance(q.Value, q.Previous)).after(rested)
 	stride := min(next.longestStride(terms), distance(q.Value, target))
 	if next.Value = q.Value + stride; target < q.Value {
 		next.Value = min(q.Value-stride, terms.Ceiling)
@@ -121,17 +139,20 @@ func (q *Quote) Toward(target rule.Tenths, terms rule.Terms, now event.Millis) (
 	return next, next.Value != q.Value
 }
 
-// longestStride returns how far q may be from its Previous, after the earlier moves of its second.
-func (q *Quote) longestStride(terms rule.Terms) rule.Tenths {
-	left, ticks := terms.Step, rule.Tenths(ticksPerSecond)
-	for _, size := range q.earlier {
+// longestStride returns how far q may be from its Previous, after the earlier moves of its second:
+// an even share of what is left, rounded up to a tenth or to a finer tick.
+func (q *Quote) longestStride(terms rule.Terms) rule.Hundredths {
+	left, ticks := terms.Step, rule.Hundredths(ticksPerSecond)
+	for i := range earlierTicks {
+		size := q.earlier.at(i)
 		left, ticks = left-min(left, size), ticks-min(size, 1)
 	}
-	return (left + ticks - 1) / ticks
+	grain := min(terms.Tick, rule.Tenth)
+	return min((left+ticks*grain-1)/(ticks*grain)*grain, left)
 }
 
 // OnItsWayTo reports whether q is a whole stride toward a goal that lies beyond it, and so is what that goal would have made it.
-func (q *Quote) OnItsWayTo(goal rule.Tenths, terms rule.Terms) bool {
+func (q *Quote) OnItsWayTo(goal rule.Hundredths, terms rule.Terms) bool {
 	between := min(q.Previous, goal) < q.Value && q.Value < max(q.Previous, goal)
 	return between && distance(q.Value, q.Previous) == q.longestStride(terms)
 }
@@ -141,10 +162,8 @@ func (q *numbers) postpone(to event.Millis) {
 	if to <= q.Published {
 		return
 	}
-	moves := q.earlier
-	clear(q.earlier[:])
-	copy(q.earlier[min((to-q.Published)/Tick, ticksPerSecond-1):], moves[:])
+	q.earlier = q.earlier.after((to - q.Published) / Tick)
 	q.Published = to
 }
 
-func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }
+func distance(a, b rule.Hundredths) rule.Hundredths { return max(a, b) - min(a, b) }

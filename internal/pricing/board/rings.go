@@ -42,24 +42,24 @@ type ringEntry struct {
 type Ring [1 + grid.Sides]announced
 
 // announced is how far a target is above par, and in the top two bits how many Ages it has seen.
-type announced uint16
+type announced uint32
 
 const (
-	oneAge announced = 1 << 14
+	oneAge announced = 1 << 30
 	lapsed           = 3 * oneAge
 )
 
-func (a announced) target() rule.Tenths { return rule.Par + rule.Tenths(a%oneAge) }
+func (a announced) target() rule.Hundredths { return rule.Par + rule.Hundredths(a%oneAge) }
 
 // Own returns the cell's own target, and how many Ages it has seen, up to two.
-func (r *Ring) Own() (_ rule.Tenths, ages int) {
+func (r *Ring) Own() (_ rule.Hundredths, ages int) {
 	return r[grid.Centre].target(), int(r[grid.Centre] / oneAge)
 }
 
 // Neighbours returns the mean of the others.
 func (r *Ring) Neighbours(cell event.Cell) rule.Mean {
 	n := grid.Count(cell)
-	sum := rule.Tenths(n) * rule.Par
+	sum := rule.Hundredths(n) * rule.Par
 	for _, a := range r[1:] {
 		sum += a.target() - rule.Par
 	}
@@ -125,7 +125,7 @@ func (t *Rings) Announced(yield func(event.Cell) bool) {
 }
 
 // Set takes an announcement.
-func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Tenths) (was, is Ring) {
+func (t *Rings) Set(cell event.Cell, side grid.Side, target rule.Hundredths) (was, is Ring) {
 	e := t.claim(cell)
 	was = e.Ring
 	e.Ring[int(side)%len(was)] = announced(target-rule.Par) % oneAge
@@ -270,7 +270,7 @@ func (t *Rings) encode() *boardpb.Rings {
 		}
 		for ; sides != 0; sides &= sides - 1 {
 			a := e.Ring[bits.TrailingZeros8(sides)]
-			rows = binary.AppendUvarint(rows, uint64(a<<2|a/oneAge))
+			rows = binary.AppendUvarint(rows, uint64(rule.Hundredths(a%oneAge).Code())<<2|uint64(a/oneAge))
 		}
 	}
 	return &boardpb.Rings{Region: uint32(t.region), Rows: rows, Policies: slices.Clone(t.policies), Inherited: t.inherited, Former: t.former.encode(), Borrowed: t.borrowed.encode()}
@@ -279,7 +279,7 @@ func (t *Rings) encode() *boardpb.Rings {
 // offPar has a bit for each side with an announcement. Which those are is too random for a branch.
 func (r *Ring) offPar() (sides uint8) {
 	for side, a := range r {
-		sides |= uint8(-uint32(a)>>31) << side
+		sides |= uint8(-uint64(a)>>63) << side
 	}
 	return sides
 }
@@ -309,7 +309,7 @@ func (t *Rings) restore(pb *boardpb.Rings) error {
 		for side := range e.Ring {
 			if sides&(1<<side) != 0 {
 				a := announced(in.unsigned())
-				e.Ring[side] = a>>2 | a%4*oneAge
+				e.Ring[side] = announced(rule.Code(a>>2).Price())%oneAge | a%4*oneAge
 			}
 		}
 		if in.short {

@@ -60,17 +60,17 @@ func pack(n int, quote func(i int) (*numbers, group), receipt func(row []byte, i
 }
 
 func appendRow(row []byte, q *numbers, gap int64, first event.Millis) []byte {
-	ticks, busy := int64((q.Published-first)/Tick)<<1, q.earlier != [len(q.earlier)]rule.Tenths{}
+	ticks, busy := int64((q.Published-first)/Tick)<<1, q.earlier != 0
 	if busy {
 		ticks |= 1
 	}
 	row = binary.AppendVarint(binary.AppendVarint(row, gap), ticks)
-	for _, v := range [...]uint64{uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, q.Version} {
+	for _, v := range [...]uint64{uint64(q.Value.Code()), uint64(q.Previous.Code()), q.Demand, q.Supply, q.Version} {
 		row = binary.AppendUvarint(row, v)
 	}
 	if busy {
-		for _, size := range q.earlier {
-			row = binary.AppendUvarint(row, uint64(size))
+		for i := range earlierTicks {
+			row = binary.AppendUvarint(row, uint64(q.earlier.at(i).Code()))
 		}
 	}
 	return row
@@ -130,11 +130,11 @@ func (in *rowReader) read(q *Dated) {
 	q.ZoneTerm = zone.Term(g.ZoneTerm)
 	ticks := in.signed()
 	q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick
-	q.Value, q.Previous = rule.Tenths(in.unsigned()), rule.Tenths(in.unsigned())
+	q.Value, q.Previous = rule.Code(in.unsigned()).Price(), rule.Code(in.unsigned()).Price()
 	q.Demand, q.Supply, q.Version = in.unsigned(), in.unsigned(), in.unsigned()
-	if clear(q.earlier[:]); ticks&1 != 0 {
-		for i := range q.earlier {
-			q.earlier[i] = rule.Tenths(in.unsigned())
+	if q.earlier = 0; ticks&1 != 0 {
+		for i := range earlierTicks {
+			q.earlier = q.earlier.with(i, rule.Code(in.unsigned()).Price())
 		}
 	}
 	if q.Receipt = ""; g.Receipts {

@@ -11,7 +11,7 @@ import (
 // Price is a cell and its multiplier.
 type Price struct {
 	Cell  event.Cell
-	Value rule.Tenths
+	Value rule.Hundredths
 }
 
 func byCell(a, b Price) int { return cmp.Compare(a.Cell, b.Cell) }

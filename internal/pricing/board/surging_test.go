@@ -22,7 +22,7 @@ func TestTheIndexHasExactlyTheSurges(t *testing.T) {
 		}
 		for range random.IntN(6) {
 			q := Dated{ZoneTerm: term}
-			q.Cell, q.Value = centre.WithDigit(8, random.IntN(7)).WithDigit(9, random.IntN(7)), rule.Par+rule.Tenths(random.IntN(3))
+			q.Cell, q.Value = centre.WithDigit(8, random.IntN(7)).WithDigit(9, random.IntN(7)), rule.Par+rule.Hundredths(random.IntN(3))
 			step.Published = append(step.Published, q)
 		}
 		if b.Apply(step); random.IntN(1+int(commit)%40) > 0 {

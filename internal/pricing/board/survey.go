@@ -13,10 +13,10 @@ import (
 type Query struct {
 	Area    *event.Area
 	Product event.Product
-	Above   rule.Tenths // at least par
-	After   event.Cell  // only the cells past this one
-	Highest bool        // ranks the cells by price, and not by cell alone
-	Limit   int         // only so many of each range, by rank
+	Above   rule.Hundredths // at least par
+	After   event.Cell      // only the cells past this one
+	Highest bool            // ranks the cells by price, and not by cell alone
+	Limit   int             // only so many of each range, by rank
 }
 
 // Compare orders two prices by the query's rank.

@@ -64,10 +64,10 @@ func (in *blockReader) readCell(wanted bool) {
 		r.Previous = r.Value
 		r.Version++
 		if move&flagBreak != 0 {
-			r.Previous = rule.Tenths(in.next(fieldPrevious))
+			r.Previous = rule.Code(in.next(fieldPrevious)).Price()
 			r.Version = in.next(fieldVersion)
 		}
-		r.Value = r.Previous + rule.Tenths(unzigzag(move>>flagBits))
+		r.Value = (r.Previous.Code() + rule.Code(unzigzag(move>>flagBits))).Price()
 		var late event.Millis
 		if move&flagTime != 0 {
 			late = event.Millis(unzigzag(in.next(fieldTime)))
@@ -151,10 +151,10 @@ func (in *blockReader) readPlainCell(rows reader) error {
 		if place += head >> flagBits; uint64(place) >= uint64(len(in.origins)) {
 			return errMalformed
 		}
-		r.Previous, r.Value, r.Version = r.Value, rule.Tenths(rows.unsigned()), r.Version+1
+		r.Previous, r.Value, r.Version = r.Value, rule.Code(rows.unsigned()).Price(), r.Version+1
 		r.Demand, r.Supply = r.Demand+uint64(rows.signed()), r.Supply+uint64(rows.signed())
 		if head&flagBreak != 0 {
-			r.Previous, r.Version = rule.Tenths(rows.unsigned()), rows.unsigned()
+			r.Previous, r.Version = rule.Code(rows.unsigned()).Price(), rows.unsigned()
 		}
 		var late event.Millis
 		if head&flagTime != 0 {

@@ -61,7 +61,7 @@ func (g *rig) step(published, cells int) *leasepb.Step {
 	}
 	for _, cell := range slices.Sorted(maps.Keys(drawn)) {
 		q := g.quotes[cell]
-		q.Cell, q.Version, q.Previous, q.Value, q.Published = cell, q.Version+1, max(q.Value, rule.Par), rule.Par+rule.Tenths(g.random.IntN(4)), g.now
+		q.Cell, q.Version, q.Previous, q.Value, q.Published = cell, q.Version+1, max(q.Value, rule.Par), rule.Par+rule.Hundredths(g.random.IntN(4)), g.now
 		q.Demand, q.Supply, q.Policy, q.Cap = 300+g.random.Uint64N(30), 200+g.random.Uint64N(30), g.term/2, uint64(cell>>18&1)*g.term
 		g.quotes[cell], step.Published = q, append(step.Published, board.Dated{Quote: q, Receipt: rule.Receipt("receipt"[:q.Demand%8*(g.term%2)])})
 	}
@@ -173,7 +173,7 @@ func TestHistoryAgreesWithAPlainList(t *testing.T) {
 func TestAPublicationThatATakeoverMissedWasInForceUntilThen(t *testing.T) {
 	g, cell := newRig(t, 1, 3_600_000, 0), cellNumbered(0)
 	quote := func(version uint64) (d board.Dated) {
-		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Tenths(version), epoch+1000*event.Millis(version)
+		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Hundredths(version), epoch+1000*event.Millis(version)
 		return d
 	}
 	restated := quote(1)
@@ -203,7 +203,7 @@ func TestBothRegionsGiveTheSamePublicationAfterATakeoverThatMissedOne(t *testing
 	cell := cellNumbered(0)
 	quote := func(version uint64, term zone.Term) []board.Dated {
 		d := board.Dated{ZoneTerm: term}
-		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Tenths(version), epoch+1000*event.Millis(version)
+		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Hundredths(version), epoch+1000*event.Millis(version)
 		return []board.Dated{d}
 	}
 	first := &leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: quote(1, 1)}).Body()}
@@ -225,7 +225,7 @@ func TestNoPublicationIsInForceBeforeItsDate(t *testing.T) {
 	g, cell := newRig(t, 1, 3_600_000, 0), cellNumbered(0)
 	quote := func(version uint64, term zone.Term) []board.Dated {
 		d := board.Dated{ZoneTerm: term}
-		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Tenths(version), epoch+2000*event.Millis(version)
+		d.Cell, d.Version, d.Value, d.Published = cell, version, rule.Par+rule.Hundredths(version), epoch+2000*event.Millis(version)
 		return []board.Dated{d}
 	}
 	g.add(&leasepb.Step{CommitMs: int64(epoch + 2020), Body: (&board.Step{Published: quote(1, 1)}).Body()})
@@ -242,7 +242,7 @@ func TestATakeoverThatMissedACellsFirstPublicationEndsIt(t *testing.T) {
 	missedCell, movedCell := cellNumbered(0), cellNumbered(1)
 	quote := func(cell event.Cell, term zone.Term, at event.Millis) board.Dated {
 		d := board.Dated{ZoneTerm: term}
-		d.Cell, d.Version, d.Value, d.Published = cell, uint64(term), 15, epoch+at
+		d.Cell, d.Version, d.Value, d.Published = cell, uint64(term), 150, epoch+at
 		return d
 	}
 	first := &leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: []board.Dated{quote(movedCell, 1, 1000)}}).Body()}
@@ -282,7 +282,7 @@ func TestAPublicationThatWasRestatedIsTheSameOnceItHasExpired(t *testing.T) {
 	g, cell := newRig(t, 1, 20_000, 0), cellNumbered(0)
 	quote := func(cell event.Cell, version uint64, term zone.Term, at event.Millis) []board.Dated {
 		d := board.Dated{ZoneTerm: term}
-		d.Cell, d.Version, d.Value, d.Published = cell, version, 15, at
+		d.Cell, d.Version, d.Value, d.Published = cell, version, 150, at
 		return []board.Dated{d}
 	}
 	g.add(&leasepb.Step{CommitMs: int64(epoch + 1020), Body: (&board.Step{Published: quote(cell, 1, 1, epoch+1000)}).Body()})
@@ -359,7 +359,7 @@ func TestAnOverruledSurgeStaysEndedWhileTheNextPublicationAwaitsItsDate(t *testi
 	g, cell := newRig(t, 1, 3_600_000, 0), cellNumbered(0)
 	surge := func(term zone.Term, date event.Millis) []board.Dated {
 		q := board.Dated{ZoneTerm: term}
-		q.Cell, q.Version, q.Value, q.Published = cell, 1, 12, date
+		q.Cell, q.Version, q.Value, q.Published = cell, 1, 120, date
 		return []board.Dated{q}
 	}
 	for i, step := range []board.Step{{Published: surge(1, epoch+250)}, {Claim: zone.Table{cell.Zone(): 2}}, {Published: surge(2, epoch+2250)}} {

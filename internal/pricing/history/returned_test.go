@@ -79,7 +79,7 @@ func loseAndReturn(t *testing.T, seed uint64) {
 func TestARestatedRecordIsReadOnceThoughItsCopyIsReturned(t *testing.T) {
 	own, twin := newRig(t, 0, 3_600_000, 0), newRig(t, 0, 3_600_000, 0)
 	var quote board.Dated
-	quote.Cell, quote.Version, quote.Value, quote.Previous, quote.Published = cellNumbered(0), 1, rule.Par+1, rule.Par, epoch
+	quote.Cell, quote.Version, quote.Value, quote.Previous, quote.Published = cellNumbered(0), 1, rule.Par+10, rule.Par, epoch
 	body := (&board.Step{Watermark: epoch + 500, Restated: []board.Dated{quote}}).Body()
 	own.add(&leasepb.Step{Term: 1, CommitMs: int64(epoch + 1000), Body: body})
 	own.checkpoint(true, func() {})

@@ -27,7 +27,7 @@ func historyOf(t *testing.T, keep event.Millis, stored bool, steps ...[]dated) V
 		for _, d := range list {
 			q := board.Dated{ZoneTerm: d.term}
 			g.now = epoch + 1000*d.second
-			q.Cell, q.Version, q.Value, q.Published = cellNumbered(0), uint64(d.second), 20, g.now
+			q.Cell, q.Version, q.Value, q.Published = cellNumbered(0), uint64(d.second), 200, g.now
 			g.add(&leasepb.Step{Region: uint32(d.term.Owner()), CommitMs: int64(g.now), Body: (&board.Step{Published: []board.Dated{q}}).Body()})
 			if stored {
 				g.checkpoint(true, func() {})

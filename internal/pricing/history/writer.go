@@ -39,7 +39,7 @@ type writer struct {
 type cellState struct {
 	cell                    event.Cell
 	demand, supply, version uint64
-	value                   rule.Tenths
+	value                   rule.Hundredths
 	rows                    uint32
 }
 
@@ -95,7 +95,7 @@ func (w *writer) add(r *Record) {
 	}
 	c, place := &w.cells[slot], w.placeOf(r)
 	w.rows = append(doubled(w.rows, 1), stagedRow{slot, sortedRow{place, uint32(len(w.staged))}})
-	move, late := zigzag(int64(r.Value)-int64(r.Previous))<<flagBits, r.Published-w.origins[place].published
+	move, late := zigzag(int64(r.Value.Code())-int64(r.Previous.Code()))<<flagBits, r.Published-w.origins[place].published
 	if r.Previous != c.value || r.Version != c.version+1 {
 		move |= flagBreak
 	}
@@ -106,7 +106,7 @@ func (w *writer) add(r *Record) {
 	row := binary.AppendUvarint(doubled(w.staged, usualRowBytes), move)
 	row = binary.AppendUvarint(binary.AppendUvarint(row, zigzag(int64(r.Demand-c.demand))), zigzag(int64(r.Supply-c.supply)))
 	if move&flagBreak != 0 {
-		row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(r.Previous)), r.Version)
+		row = binary.AppendUvarint(binary.AppendUvarint(row, uint64(r.Previous.Code())), r.Version)
 	}
 	if move&flagTime != 0 {
 		row = binary.AppendVarint(row, int64(late))

@@ -24,9 +24,9 @@ func oddRecords(n, cells int) []Record {
 		r := &records[i]
 		r.Cell = cellNumbered(int(below(uint64(cells))))
 		r.Demand, r.Supply = number(), number()
-		r.Value, r.Previous, r.Version = rule.Tenths(number()), last[r.Cell].Value, last[r.Cell].Version+1
+		r.Value, r.Previous, r.Version = rule.Code(uint16(number())).Price(), last[r.Cell].Value, last[r.Cell].Version+1
 		if below(4) == 0 {
-			r.Previous, r.Version = rule.Tenths(number()), number()
+			r.Previous, r.Version = rule.Code(uint16(number())).Price(), number()
 		}
 		step := below(20)
 		r.Region, r.Node, r.Epoch = event.Region(step%2), string(rune('a'+step%3)), lease.Epoch(step/5)

@@ -26,7 +26,7 @@ func TestAnAreaLeavesNoCellOutBeforeTheDateOfItsFall(t *testing.T) {
 			now := p.env.Now()
 			r.schedule.advance(now)
 			quote := board.Dated{ZoneTerm: r.ZoneTerm(cell.Zone())}
-			quote.Cell, quote.Version, quote.Value, quote.Published = cell, 1, 11, now
+			quote.Cell, quote.Version, quote.Value, quote.Published = cell, 1, 110, now
 			r.Board.Apply(&board.Step{Published: []board.Dated{quote}})
 			if claim != nil && ranked() != 1 { // a claim comes in the middle of a term
 				t.Fatal("the surge is left out")

@@ -41,7 +41,7 @@ func randomStep(random *rand.Rand, r *priced, now event.Millis) *leasepb.Step {
 	}
 	for _, i := range random.Perm(100)[:random.IntN(4)] {
 		q := r.Quote(first + event.Cell(i)<<18)
-		q.Version, q.Previous, q.Value, q.Published = q.Version+1, q.Value, rule.Par+rule.Tenths(random.IntN(3)), now
+		q.Version, q.Previous, q.Value, q.Published = q.Version+1, q.Value, rule.Par+rule.Hundredths(random.IntN(3)), now
 		step.Published = append(step.Published, board.Dated{Quote: q, ZoneTerm: term, Receipt: rule.Receipt("why"[:i%4])})
 	}
 	return &leasepb.Step{Term: random.Uint64(), Region: uint32(term.Owner()), CommitMs: int64(now), Body: step.Body()}

@@ -67,7 +67,7 @@ type holding struct {
 
 	// settled has, by slot, an own target for which the cell needs no step, or unsettled.
 	// It spares most changes of a cell's counts a look at the Board, and holds for as long as premises do.
-	settled  []rule.Tenths
+	settled  []rule.Hundredths
 	premises premises
 	// stirred has the cells that the next step must look at, whatever the windows report. They need have no slot.
 	stirred []event.Cell
@@ -100,7 +100,7 @@ func (r *priced) lastChecked(cell event.Cell, next *upcoming) (_ event.Millis, i
 	return at, false
 }
 
-const unsettled rule.Tenths = 0
+const unsettled rule.Hundredths = 0
 
 // premises is all that can make a step necessary, other than a change of a cell's counts or of its ring.
 type premises struct {
@@ -147,7 +147,7 @@ func (r *priced) Apply(step *leasepb.Step) {
 		r.Rings.Prefetch(own.Len(), func(i int) event.Cell { return own.At(i).Cell })
 		for n := range own.All {
 			if n.Side == grid.Centre {
-				r.Rings.Set(n.Cell, grid.Centre, rule.Tenths(n.Word))
+				r.Rings.Set(n.Cell, grid.Centre, rule.Code(n.Word).Price())
 			} else if _, policy, ok := n.Completes(); ok && step.Term == r.term {
 				r.completed = policy
 			}

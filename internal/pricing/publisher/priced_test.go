@@ -34,7 +34,7 @@ func loadEastern(t *testing.T, pieces []window.Piece, stored disk) *priced {
 }
 
 // nextQuote returns a cell's next publication.
-func (r *priced) nextQuote(cell event.Cell, value rule.Tenths, date event.Millis) board.Dated {
+func (r *priced) nextQuote(cell event.Cell, value rule.Hundredths, date event.Millis) board.Dated {
 	q := board.Dated{Quote: r.Quote(cell), ZoneTerm: r.ZoneTerm(cell.Zone())}
 	q.Version, q.Previous, q.Value, q.Published = q.Version+1, q.Value, value, date
 	return q
@@ -49,7 +49,7 @@ func TestASurveyFindsEachCellOfAStepOfTwoGroups(t *testing.T) {
 	r := loadEastern(t, nil, nil)
 	p := &Publisher{Config: Config{Cluster: r.cluster}, env: stoppedClock{}, region: event.East}
 	now := p.env.Now()
-	for i, value := range []rule.Tenths{12, rule.Par} {
+	for i, value := range []rule.Hundredths{120, rule.Par} {
 		var quotes []board.Dated
 		for n := range 6 {
 			quotes = append(quotes, r.nextQuote(nthCell(n), value, now+event.Millis(i)*board.Tick))
@@ -61,7 +61,7 @@ func TestASurveyFindsEachCellOfAStepOfTwoGroups(t *testing.T) {
 	for n := range 6 {
 		area := event.NewArea([]event.Cell{nthCell(n)}, 9)
 		got := p.rank(r, &board.Query{Area: area, Above: rule.Par, Limit: 10}, &board.Survey{Zones: r.Zones()})
-		if len(got) != 1 || got[0] != (board.Price{Cell: nthCell(n), Value: 12}) {
+		if len(got) != 1 || got[0] != (board.Price{Cell: nthCell(n), Value: 120}) {
 			t.Errorf("the survey of %v has %v", nthCell(n), got)
 		}
 	}
@@ -75,7 +75,7 @@ func TestAStirredCellThatGetsItsFirstSignalIsSeenOnce(t *testing.T) {
 	}
 	windows.SetSignals(event.Signals{{Name: "eta", Keep: event.KeepCount}})
 	r := loadEastern(t, nil, nil)
-	r.commit(now, r.nextQuote(nthCell(0), 12, now))
+	r.commit(now, r.nextQuote(nthCell(0), 120, now))
 	r.unsettleAll(windows)
 	windows.WatchSignals(event.SignalSet(0).With(signal))
 	windows.Advance(now.Second(), now.Second())
@@ -89,7 +89,7 @@ func TestAStirredCellThatGetsItsFirstSignalIsSeenOnce(t *testing.T) {
 func TestAQuoteThatAStoredStepHasTwiceIsGivenOnce(t *testing.T) {
 	const now = event.Millis(1_800_000_000_000)
 	r := loadEastern(t, nil, nil)
-	q := r.nextQuote(nthCell(0), 12, now)
+	q := r.nextQuote(nthCell(0), 120, now)
 	r.commit(now, q, q)
 	if got, err := r.history.View().Between(q.Cell, 0, now, 10); err != nil || len(got) != 1 {
 		t.Errorf("the history has %d publications: %v", len(got), err)
@@ -110,13 +110,13 @@ func TestTheLongestTargetsReceiptSurvivesTheLogAndCheckpoints(t *testing.T) {
 		by.Formula, in.Signals = f, append(in.Signals, math.Pi)
 	}
 	stored, now := disk{}, event.Millis(1_800_000_000_000)
-	r, receipt := loadEastern(t, nil, stored), by.Receipt(&in, 12, rule.Unheard)
+	r, receipt := loadEastern(t, nil, stored), by.Receipt(&in, 120, rule.Unheard)
 	if len(receipt) < 1000 {
 		t.Fatalf("the receipt has only %d bytes", len(receipt))
 	}
 	for range 20 { // so that segments are rewritten
 		now += board.Tick
-		q := r.nextQuote(nthCell(0), 12, now)
+		q := r.nextQuote(nthCell(0), 120, now)
 		q.Receipt = receipt
 		r.commit(now, q)
 		pieces, err := r.Cut(now).Encode(stored.put)
@@ -148,9 +148,9 @@ func TestAReturnedPublicationThatWouldEndACellsHistoryIsContradicted(t *testing.
 	const now = event.Millis(1_800_000_000_000)
 	lost, survivor := loadEastern(t, nil, nil), loadEastern(t, nil, nil)
 	for _, r := range []*priced{lost, survivor} {
-		r.commit(now, r.nextQuote(nthCell(0), 50, now), r.nextQuote(nthCell(1), 50, now))
+		r.commit(now, r.nextQuote(nthCell(0), 500, now), r.nextQuote(nthCell(1), 500, now))
 	}
-	lost.commit(now+1000, lost.nextQuote(nthCell(0), 15, now+1000))
+	lost.commit(now+1000, lost.nextQuote(nthCell(0), 150, now+1000))
 	page, _, err := lost.history.View().Recall(event.East, 0, now+1000, 100)
 	survivor.Apply(&leasepb.Step{Region: uint32(event.West), CommitMs: int64(now + 5000), Returned: page})
 	if got := survivor.Contradicted(); err != nil || len(got) != 1 || got[0] != nthCell(0) {
@@ -189,7 +189,7 @@ func TestAStepThatVersion4PassedOverIsNeverApplied(t *testing.T) {
 			}
 			r = loaded.(*priced)
 		}
-		q := r.nextQuote(nthCell(0), 12, 1000)
+		q := r.nextQuote(nthCell(0), 120, 1000)
 		q.Receipt = rule.Receipt(strings.Repeat("\x00", test.receiptBytes))
 		stored := new(boardpb.Step)
 		if err := stored.UnmarshalVTUnsafe((&board.Step{Published: board.Quotes{q}}).Body()); err != nil {

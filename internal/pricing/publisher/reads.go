@@ -230,8 +230,8 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 func (p *Publisher) TargetFailures() uint64 { return p.failures.Load() }
 
 // Levels counts the cells by their multipliers, whichever region prices them, over the ranges whose leases this node holds.
-func (p *Publisher) Levels() map[rule.Tenths]uint64 {
-	levels := map[rule.Tenths]uint64{}
+func (p *Publisher) Levels() map[rule.Hundredths]uint64 {
+	levels := map[rule.Hundredths]uint64{}
 	for id := range event.Range(p.Cluster.Ranges) {
 		p.with(id, func(r *priced, locked replica.Locked) {
 			if p.Leases.Tenure(id, r.load).Term == 0 {

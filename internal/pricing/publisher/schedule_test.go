@@ -14,7 +14,7 @@ func TestAnOutgoingPriceEndsThoughTimeStandsStillAndAnotherStepIsDrafted(t *test
 	r := loadEastern(t, nil, nil)
 	r.schedule.advance(stopped)
 	draft := func(cell event.Cell, uptime time.Duration) board.Dated {
-		q := r.nextQuote(cell, 12, stopped+board.Tick)
+		q := r.nextQuote(cell, 120, stopped+board.Tick)
 		r.schedule.noteDraft([]board.Dated{q}, true)
 		r.draftedAt = uptime
 		return q

@@ -29,7 +29,7 @@ func (r *priced) Hear(notices feed.Notices) {
 			continue
 		} else if side, ok := n.Borrowed(); ok {
 			if borrowed != nil {
-				borrowed.Set(n.Cell, side, rule.Tenths(n.Word))
+				borrowed.Set(n.Cell, side, rule.Code(n.Word).Price())
 			}
 			continue
 		} else if from, policy, ok := n.Completes(); ok {
@@ -43,7 +43,7 @@ func (r *priced) Hear(notices feed.Notices) {
 		} else if len(retractedAt) > 0 && i < retractedAt[r.partitioner.Range(grid.Around(n.Cell)[n.Side])] {
 			continue
 		}
-		was, is := r.Rings.Set(n.Cell, n.Side, rule.Tenths(n.Word))
+		was, is := r.Rings.Set(n.Cell, n.Side, rule.Code(n.Word).Price())
 		if r.premises.book == nil { // it isn't the holder, or has yet to look at every cell
 			continue
 		}
@@ -91,7 +91,7 @@ func (r *priced) appendAnnounced(notices []byte) []byte {
 	for cell := range r.Rings.Announced {
 		ring := r.Rings.Of(cell)
 		said, _ := ring.Own()
-		notices = feed.Notice{Cell: cell, Word: uint16(said)}.Append(notices)
+		notices = feed.Notice{Cell: cell, Word: uint32(said.Code())}.Append(notices)
 	}
 	return notices
 }
@@ -134,7 +134,7 @@ func (p *Publisher) announce(r *priced, a *aim, ring *board.Ring, declaring bool
 			return false
 		}
 	}
-	p.notices = feed.Notice{Cell: a.Cell, Word: uint16(target)}.Append(p.notices)
+	p.notices = feed.Notice{Cell: a.Cell, Word: uint32(target.Code())}.Append(p.notices)
 	return true
 }
 

@@ -191,7 +191,7 @@ func (r *priced) unsettle(slot window.Slot) {
 	}
 }
 
-func (r *priced) settle(slot window.Slot, own rule.Tenths) {
+func (r *priced) settle(slot window.Slot, own rule.Hundredths) {
 	if slot != 0 {
 		r.settled[slot] = own
 	}
@@ -232,7 +232,7 @@ func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure
 }
 
 // approach adds a cell's next publication to a step if one is due, and reports whether the price is off its goal.
-func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, ceiling rule.Tenths, now event.Millis) (off bool) {
+func approach(s *board.Step, r *priced, windows *window.Range, a *aim, neighbours rule.Mean, ceiling rule.Hundredths, now event.Millis) (off bool) {
 	q := r.Quote(a.Cell)
 	target, heldBy := a.terms.Target(a.own, neighbours)
 	goal := min(a.terms.Goal(q.Value, target), ceiling)
@@ -286,7 +286,7 @@ type aim struct {
 	*window.Change
 	terms    rule.Terms
 	policy   uint64 // the version that terms are from
-	own      rule.Tenths
+	own      rule.Hundredths
 	zoneTerm zone.Term
 	owned    bool
 }

@@ -16,7 +16,7 @@ func TestAClaimKeepsThePricesOfTheTwinsZoneAndGivesNoneOut(t *testing.T) {
 	cluster := &settings.Cluster{ZoneHomes: map[event.Cell]event.Region{cell.Zone(): event.West}}
 	moved := zone.Table(nil).Give(cell.Zone(), event.West, event.East)
 	quote := board.Dated{ZoneTerm: moved.Term(cell.Zone(), event.West)}
-	quote.Cell, quote.Version, quote.Value = cell, 24, 22
+	quote.Cell, quote.Version, quote.Value = cell, 24, 220
 	r := &priced{Board: board.New(cluster)}
 	r.Board.Apply(&board.Step{Region: event.East, Claim: moved, Published: []board.Dated{quote}})
 
@@ -38,7 +38,7 @@ func TestAClaimFromAStaleBoardLeavesTheTwinsZoneAlone(t *testing.T) {
 	cluster := &settings.Cluster{ZoneHomes: map[event.Cell]event.Region{cell.Zone(): event.West}}
 	moved := zone.Table(nil).Give(cell.Zone(), event.West, event.East)
 	quote := board.Dated{ZoneTerm: moved.Term(cell.Zone(), event.West)}
-	quote.Cell, quote.Version, quote.Value = cell, 24, 22
+	quote.Cell, quote.Version, quote.Value = cell, 24, 220
 	east := board.New(cluster)
 	east.Apply(&board.Step{Region: event.East, Claim: moved, Published: []board.Dated{quote}})
 

@@ -84,7 +84,7 @@ const longestPostponement = 3 * board.Tick
 // surge is a price in a draft that a cap might lower.
 type surge struct {
 	cell  event.Cell
-	value rule.Tenths
+	value rule.Hundredths
 }
 
 func (d *draft) noteSurges(quotes []board.Dated) {

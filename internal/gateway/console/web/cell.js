@@ -1,7 +1,7 @@
 // One cell, as each region has it.
 import { eventsIn, product, regionNames } from "./api.js";
 import { colourOf } from "./map.js";
-import { count, duration, el, row, table } from "./view.js";
+import { count, duration, el, row, table, times } from "./view.js";
 
 // sights holds a {reading, price} for each region; either may be missing.
 export function cellPanel(cell, sights) {
@@ -15,7 +15,7 @@ export function cellPanel(cell, sights) {
     table(["", ...regionNames], [
       el("tr.price", el("td"), sights.map(({ price }) => el("td", headline(price)))),
       priced("its inputs", (p) => el(p.partial ? "span.bad" : "span", p.partial ? "partial" : "whole")),
-      priced("previous", (p) => `×${p.previous.toFixed(1)}`),
+      priced("previous", (p) => times(p.previous)),
       priced("demand / supply", (p) => `${count(+p.demand)} / ${count(+p.supply)}`),
       ...(sights.some(({ reading }) => reading?.free_drivers) ? [read("free drivers", (r) => count(+r.free_drivers))] : []),
       priced("owner", (p) => p.owner_node),
@@ -56,7 +56,7 @@ function figureOf(signal, figure) {
 
 function headline(price) {
   if (!price || price.reason) return el("span.bad", price ? "refused" : "–");
-  const text = el("span", `×${price.multiplier.toFixed(1)}`);
+  const text = el("span", times(price.multiplier));
   if (price.partial) text.style.opacity = 0.5;
   text.style.color = `color-mix(in srgb, rgb(${colourOf(price.multiplier)}) 65%, white)`;
   return text;

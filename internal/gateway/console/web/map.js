@@ -2,7 +2,7 @@
 import { Deck, WebMercatorViewport } from "@deck.gl/core";
 import { PathLayer, SolidPolygonLayer } from "@deck.gl/layers";
 import { cellToBoundary, cellToLatLng, getHexagonEdgeLengthAvg, getResolution } from "h3-js";
-import { button, el, partialMark } from "./view.js";
+import { button, el, partialMark, times } from "./view.js";
 
 const ramp = [[1, [30, 58, 110]], [1.5, [98, 62, 168]], [2, [178, 54, 150]], [3, [240, 86, 84]], [4, [252, 160, 48]], [5, [253, 240, 138]]];
 const silentColour = [15, 21, 34];
@@ -26,7 +26,7 @@ export const colourings = [
   {
     title: "price", words: "the multiplier", ticks: ["×1", "×2", "×3", "×4", "×5"],
     colour: ({ price }) => (!price ? silentColour : price.reason ? refusedColour : colourOf(price.multiplier)),
-    caption: ({ price }) => price && (price.reason ?? `×${price.multiplier.toFixed(1)}${partialMark(price)}`),
+    caption: ({ price }) => price && (price.reason ?? `${times(price.multiplier)}${partialMark(price)}`),
   },
   byCount("demand", "riders in the last minute", (reading) => +reading.windows[0].riders),
   byCount("supply", "available drivers in the last minute", (reading) => +reading.windows[0].drivers),

@@ -1,6 +1,6 @@
 // The caps in force, and the cells that surge most.
 import { cellToParent, cellsToMultiPolygon, getResolution } from "h3-js";
-import { button, count, duration, el, partialMark, row } from "./view.js";
+import { button, count, duration, el, partialMark, row, times } from "./view.js";
 
 const listed = 5;
 
@@ -21,7 +21,7 @@ export function capList(caps) {
   const until = (cap) => (+cap.until_ms ? `, for ${duration(cap.until_ms - Date.now())} more` : "");
   return [
     ...caps.toSorted((a, b) => a.max - b.max).slice(0, listed).map((cap) =>
-      el("p", el("b", `Capped at ×${cap.max.toFixed(1)}`), ` ${where(cap)}${until(cap)}`, cap.reason && `: ${cap.reason}`)),
+      el("p", el("b", `Capped at ${times(cap.max)}`), ` ${where(cap)}${until(cap)}`, cap.reason && `: ${cap.reason}`)),
     caps.length > listed ? el("p", `and ${count(caps.length - listed)} more caps`) : ""];
 }
 
@@ -33,6 +33,6 @@ export function surgeList(prices, cellsKnown, pick) {
   // The ids have a cell's row move with its rank. The ranks may change during a click, so a press picks too.
   const link = (cell) => Object.assign(button(cell), { id: `pick-${cell}`, onpointerdown: () => pick(cell), onclick: () => pick(cell) });
   return [el("h3", "Surging most on the map"), !top.length ? el("p.dim", none) : el("table", el("tbody", top.map((price) =>
-    Object.assign(row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `×${price.multiplier.toFixed(1)}${partialMark(price)}`)),
+    Object.assign(row(link(price.cell), `${count(+price.demand)} / ${count(+price.supply)}`, el("b", `${times(price.multiplier)}${partialMark(price)}`)),
       { id: `surge-${price.cell}` }))))];
 }

@@ -31,6 +31,9 @@ export function button(text, onclick, disabled = false) {
 
 export const count = (n) => Math.round(n).toLocaleString("en");
 
+// times writes a multiplier, with a second decimal only if that is not zero.
+export const times = (multiplier) => `×${multiplier.toFixed(2).replace(/0$/, "")}`;
+
 export const partialMark = (answer) => (answer.partial ? " (partial)" : "");
 
 export function bytes(n) {

@@ -36,7 +36,7 @@ func newAreas() areas {
 	return areas{followers: map[int64]*follower{}, refusing: map[int64]record.Time{}, given: map[streamCell]position{}}
 }
 
-// A claim says that at some moment from a time to the end of a call, a cell's price was within bounds, in tenths.
+// A claim says that at some moment from a time to the end of a call, a cell's price was within bounds, in hundredths.
 type claim struct {
 	call  *record.Call
 	rule  Rule
@@ -84,7 +84,7 @@ func (c *Checker) checkAreaRead(call *record.Call) {
 		}
 	}
 	for _, cell := range area.Absent {
-		c.areas.claims = append(c.areas.claims, claim{call, AreaLacks, cell, call.Start, bounds[int64]{floorPrice, tenths(area.Above)}})
+		c.areas.claims = append(c.areas.claims, claim{call, AreaLacks, cell, call.Start, bounds[int64]{floorPrice, hundredths(area.Above)}})
 	}
 }
 
@@ -105,7 +105,7 @@ func (c *Checker) checkFollowed(call *record.Call) {
 		c.checkStreamOrder(call, got)
 		c.checkPartial(call, got.Cell, got.WatermarkMS, got.Partial)
 		c.checkHeld(call, got)
-		if tenths(got.Multiplier) == floorPrice {
+		if hundredths(got.Multiplier) == floorPrice {
 			c.blame(call, Form, "a snapshot has %+v", got)
 		}
 	case record.Change:
@@ -124,12 +124,12 @@ func follows(last record.Multiplier, known bool, got record.Multiplier) bool {
 	restated := got.AsOfMS > got.PublishedMS
 	switch {
 	case !known:
-		return restated || tenths(got.Previous) == floorPrice
+		return restated || hundredths(got.Previous) == floorPrice
 	case got.Version == last.Version:
 		return valueOf(got) == valueOf(last)
 	}
-	forgotten := tenths(last.Multiplier) == floorPrice && time.Duration(got.PublishedMS-last.PublishedMS)*time.Millisecond > forgettable
-	return tenths(got.Previous) == tenths(last.Multiplier) && (got.Version == last.Version+1 || forgotten)
+	forgotten := hundredths(last.Multiplier) == floorPrice && time.Duration(got.PublishedMS-last.PublishedMS)*time.Millisecond > forgettable
+	return hundredths(got.Previous) == hundredths(last.Multiplier) && (got.Version == last.Version+1 || forgotten)
 }
 
 // checkToldWatermark holds every price that a stream has given, or left at 1.0, to a watermark that has risen.
@@ -200,7 +200,7 @@ func (c *Checker) checkHeld(call *record.Call, got record.Multiplier) {
 			c.blame(call, TwoValues, "got %+v, and before that %+v", got, seen[i].Multiplier)
 		}
 	}
-	value := tenths(got.Multiplier)
+	value := hundredths(got.Multiplier)
 	c.areas.claims = append(c.areas.claims, claim{call, MirrorWrong, got.Cell, min(record.FromMS(got.WatermarkMS), call.Start), bounds[int64]{value, value}})
 }
 
@@ -217,8 +217,8 @@ func (c *Checker) settleClaims(by record.Time) {
 			continue
 		}
 		c.verdict.HeldChecked++
-		if !slices.ContainsFunc(inForce, func(s sighting) bool { return inBounds(k.price, tenths(s.Multiplier.Multiplier)) }) {
-			c.blame(k.call, k.rule, "%s was held to be at %d to %d tenths at some time from %v on, and its %d publications of then begin with %+v",
+		if !slices.ContainsFunc(inForce, func(s sighting) bool { return inBounds(k.price, hundredths(s.Multiplier.Multiplier)) }) {
+			c.blame(k.call, k.rule, "%s was held to be at %d to %d hundredths at some time from %v on, and its %d publications of then begin with %+v",
 				k.cell, k.price.least, k.price.most, k.from, len(inForce), inForce[0].Multiplier)
 		}
 	}

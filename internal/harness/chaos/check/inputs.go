@@ -153,7 +153,7 @@ func (c *Checker) checkStillRight(call *record.Call, got record.Multiplier) {
 		return
 	}
 	least, most := c.targets(call, got, vantageOf(call.End, got.WatermarkMS), watermark)
-	if value := tenths(got.Multiplier); value < least || value > most {
-		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d tenths", got, least, most)
+	if value := hundredths(got.Multiplier); value < least || value > most {
+		c.blame(call, PriceStale, "%+v, and the record allows a target of %d to %d hundredths", got, least, most)
 	}
 }

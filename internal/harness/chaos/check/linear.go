@@ -31,7 +31,7 @@ var register = porcupine.Model{
 		case positionOf(got) == positionOf(was):
 			return valueOf(got) == valueOf(was), held
 		case got.Epoch == was.Epoch && got.Version == was.Version+1 && got.PublishedMS != 0:
-			return tenths(got.Previous) == tenths(was.Multiplier), read
+			return hundredths(got.Previous) == hundredths(was.Multiplier), read
 		default:
 			return positionOf(got).compare(positionOf(was)) > 0, read
 		}

@@ -8,15 +8,16 @@ import (
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
-// The default price, in tenths.
+// The default price, in hundredths.
 const (
-	floorPrice   = 10
-	ceilingPrice = 50
-	maxStep      = 5
+	floorPrice   = 100
+	ceilingPrice = 500
+	maxStep      = 50
+	tenth        = 10
 	cushion      = 30
 )
 
-func tenths(multiplier float64) int64 { return int64(math.Round(multiplier * 10)) }
+func hundredths(multiplier float64) int64 { return int64(math.Round(multiplier * 100)) }
 
 func weigh(windows [3]window, kind int) int64 {
 	return 3*windows[0].distinct[kind] + 2*windows[1].distinct[kind] + windows[2].distinct[kind]
@@ -181,7 +182,7 @@ func valueOf(m record.Multiplier) value {
 	if m.PublishedMS == 0 {
 		m.Demand, m.Supply, m.Inputs = 0, 0, record.Inputs{}
 	}
-	return value{tenths(m.Multiplier), tenths(m.Previous), m.Demand, m.Supply, m.PublishedMS, m.Inputs}
+	return value{hundredths(m.Multiplier), hundredths(m.Previous), m.Demand, m.Supply, m.PublishedMS, m.Inputs}
 }
 
 func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {
@@ -191,8 +192,8 @@ func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {
 }
 
 func (c *Checker) checkStep(call *record.Call, got record.Multiplier) {
-	value, previous := tenths(got.Multiplier), tenths(got.Previous)
-	valid := math.Abs(got.Multiplier*10-float64(value)) < 1e-9 && floorPrice <= value && value <= ceilingPrice
+	value, previous := hundredths(got.Multiplier), hundredths(got.Previous)
+	valid := math.Abs(got.Multiplier*100-float64(value)) < 1e-9 && (value%tenth == 0 || c.steering.fine[got.Cell]) && floorPrice <= value && value <= ceilingPrice
 	stepped := value == floorPrice && previous == floorPrice
 	if got.PublishedMS != 0 {
 		stepped = value != previous && c.followsTerms(call, got)

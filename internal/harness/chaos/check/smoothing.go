@@ -12,10 +12,13 @@ import (
 // Sums of six own targets stand for their mean, which keeps the arithmetic whole. No run's cell is a pentagon.
 const sides = 6
 
-func sumOf(mean float64) int64 { return int64(math.Round(mean * 10 * sides)) }
+func sumOf(mean float64) int64 { return int64(math.Round(mean * 100 * sides)) }
 
 func (t terms) blend(own, neighbours int64) int64 {
-	return min(((100-t.smoothing)*sides*own+t.smoothing*neighbours)/(100*sides), t.max)
+	if t.smoothing == 0 {
+		return own
+	}
+	return min(t.onTick(max(((100-t.smoothing)*sides*own+t.smoothing*neighbours)/(100*sides), floorPrice)), t.max)
 }
 
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.
@@ -34,10 +37,10 @@ func (c *Checker) targetOf(got record.Multiplier, t terms) (target int64, consis
 		want.ETADistinct60 = in.ETADistinct60
 	}
 	if t.formula != "" || t.smoothing != 0 {
-		want.OwnTarget = float64(own) / 10
+		want.OwnTarget = float64(own) / 100
 	}
 	// A drop to the rule's max doesn't wait for the neighbours, whose targets have no part in it.
-	dropped := got.Cap == "" && tenths(got.Multiplier) == t.max && got.Previous > got.Multiplier
+	dropped := got.Cap == "" && hundredths(got.Multiplier) == t.max && got.Previous > got.Multiplier
 	if t.smoothing != 0 && !c.excuses.Grant("drop_lacks_neighbours", dropped && in.NeighboursTarget == 0 && !c.heardNeighbours(got)) {
 		want.NeighboursTarget = max(in.NeighboursTarget, 1)
 	}
@@ -93,6 +96,6 @@ func (c *Checker) checkNeighbours(call *record.Call, got record.Multiplier, v va
 		c.verdict.SmoothedChecked++
 	}
 	if !inBounds(allowed, sum) {
-		c.blame(call, PriceInputs, "%+v, and the record allows its neighbours' targets to add up to %v tenths", got, allowed)
+		c.blame(call, PriceInputs, "%+v, and the record allows its neighbours' targets to add up to %v hundredths", got, allowed)
 	}
 }

@@ -13,29 +13,31 @@ import (
 // capDelay is how soon a change binds the zones of the region that took it, whatever their watermarks.
 const capDelay = 2 * time.Second
 
-// terms are a rule's numbers, in tenths.
+// terms are a rule's numbers, in hundredths.
 type terms struct {
-	max, step, cushion, deadband int64
-	smoothing                    int64 // in hundredths
-	formula                      string
+	max, step, cushion, deadband, tick int64
+	smoothing                          int64
+	formula                            string
 }
 
-var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion}
+var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion, tick: tenth}
 
 func (t terms) own(demand, supply, rides, free, signal int64) int64 {
-	target := 10 * (demand + t.cushion) / (supply + t.cushion)
+	target := 100 * (demand + t.cushion) / (supply + t.cushion)
 	switch t.formula {
 	case record.GapTarget:
-		target = floorPrice + (demand-supply)/4
+		target = floorPrice + (demand-supply)*5/2
 	case record.RidesTarget:
-		target = floorPrice + rides/4
+		target = floorPrice + rides*5/2
 	case record.FreeTarget:
-		target = floorPrice + free
+		target = floorPrice + 10*free
 	case record.SignalTarget:
-		target = floorPrice + signal
+		target = floorPrice + 10*signal
 	}
-	return min(max(target, floorPrice), t.max)
+	return min(t.onTick(max(target, floorPrice)), t.max)
 }
+
+func (t terms) onTick(price int64) int64 { return floorPrice + (price-floorPrice)/t.tick*t.tick }
 
 func (t terms) ownWithin(f findings) bounds[int64] {
 	return bounds[int64]{t.own(f.demand.least, f.supply.most, f.rides.least, f.free.least, f.signal.least), t.own(f.demand.most, f.supply.least, f.rides.most, f.free.most, f.signal.most)}
@@ -100,11 +102,12 @@ type steering struct {
 	policies []*policyState
 	requests map[uint64]*policyState
 	steered  map[string]bool    // the cells that any cap or rule has held
+	fine     map[string]bool    // those that any may have taken out of whole tenths
 	listings [2][2]*record.Call // by region: the last of caps, and of policies
 }
 
 func newSteering() steering {
-	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{}}
+	return steering{caps: map[string]*capState{}, capsOver: map[string][]*capState{}, requests: map[uint64]*policyState{}, steered: map[string]bool{}, fine: map[string]bool{}}
 }
 
 func (s *steering) note(call *record.Call) {
@@ -134,11 +137,18 @@ func (s *steering) noteCap(steer *record.Steer) *capState {
 			for _, cell := range steer.Holds[area] {
 				if record.Covers(k.Product, cell) {
 					s.capsOver[cell], s.steered[cell] = append(s.capsOver[cell], k), true
+					s.noteFine(cell, k.Max)
 				}
 			}
 		}
 	}
 	return k
+}
+
+func (s *steering) noteFine(cell string, numbers ...float64) {
+	if slices.ContainsFunc(numbers, func(n float64) bool { return hundredths(n)%tenth != 0 }) {
+		s.fine[cell] = true
+	}
 }
 
 func (s *steering) notePolicy(steer *record.Steer) *policyState {
@@ -152,8 +162,9 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 				if !record.Covers(r.Product, cell) {
 					continue
 				}
-				p.cells[cell] = terms{cmp.Or(tenths(r.Max), ceilingPrice), cmp.Or(tenths(r.Step), maxStep), cmp.Or(r.Cushion, cushion), tenths(r.Deadband),
-					tenths(10 * r.Smoothing), r.Target}
+				p.cells[cell] = terms{cmp.Or(hundredths(r.Max), ceilingPrice), cmp.Or(hundredths(r.Step), maxStep), cmp.Or(r.Cushion, cushion), hundredths(r.Deadband),
+					cmp.Or(hundredths(r.Tick), tenth), hundredths(r.Smoothing), r.Target}
+				s.noteFine(cell, r.Max, r.Step, r.Tick)
 				s.steered[cell] = true
 			}
 		}
@@ -181,7 +192,7 @@ func (c *Checker) moved(cell string, from, to, afterMS, byMS int64) int64 {
 	}
 	for _, k := range c.steering.capsOver[cell] {
 		if k.set.sentBefore(by) && !binding(&k.lift) && (k.UntilMS == 0 || record.FromMS(k.UntilMS) >= heard) {
-			drop(tenths(k.Max))
+			drop(hundredths(k.Max))
 		}
 	}
 	for _, p := range c.steering.allowed(by, binding) {
@@ -239,7 +250,7 @@ func (c *Checker) ceilings(call *record.Call, got record.Multiplier) (lowest int
 	for _, k := range c.steering.capsOver[got.Cell] {
 		over := k.lift.ack != nil && got.WatermarkMS >= k.lift.commitMS || k.UntilMS != 0 && got.WatermarkMS >= k.UntilMS
 		if k.set.sentBefore(call.End) && !over {
-			lowest = min(lowest, tenths(k.Max))
+			lowest = min(lowest, hundredths(k.Max))
 		}
 		lasts := k.UntilMS == 0 || call.End.Add(c.setup.ClockSlack).MS() < k.UntilMS && !c.excuses.Grant("clocks_cap_ends", c.timeline.clockOff(k.set.sent, call.End))
 		if lasts && !k.lift.sentBefore(call.End) && limits(&k.set, call, got) && (binding == nil || k.Max < binding.Max) {
@@ -259,19 +270,19 @@ func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
 			c.blame(call, CapBroken, "%+v, though %s acknowledged %+v at %v with the commit time %d", got, k.set.ack.Node, k.Cap, k.set.ack.End, k.set.commitMS)
 		}
 	}
-	if allowed := c.termsAllowed(call, got, limits); !slices.ContainsFunc(allowed, func(t terms) bool { return tenths(got.Multiplier) <= t.max }) {
+	if allowed := c.termsAllowed(call, got, limits); !slices.ContainsFunc(allowed, func(t terms) bool { return hundredths(got.Multiplier) <= t.max }) {
 		c.blame(call, PolicyBroken, "%+v, though the policies that it may go by have %+v", got, allowed)
 	}
 }
 
 // followsTerms reports whether a publication is a step toward the target, or a drop to the ceiling, by what it names.
 func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
-	value, previous := tenths(got.Multiplier), tenths(got.Previous)
+	value, previous := hundredths(got.Multiplier), hundredths(got.Previous)
 	return slices.ContainsFunc(c.steering.termsNamed(call, got), func(t terms) bool {
 		goal, consistent := c.targetOf(got, t)
 		if got.Cap != "" {
 			k := c.steering.caps[got.Cap]
-			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != tenths(k.Max) {
+			if !slices.Contains(c.steering.capsOver[got.Cell], k) || !k.set.sentBefore(call.End) || value != hundredths(k.Max) {
 				return false
 			}
 			t.max = min(t.max, value)

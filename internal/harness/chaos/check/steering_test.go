@@ -68,9 +68,9 @@ func TestOnlyADropToACeilingOfItsTimeIsFreeOfTheLimitOnSteps(t *testing.T) {
 	s := newSteeredStory()
 	c.steering.note(s.set)
 	c.steering.note(s.lift)
-	for _, fall := range []struct{ to, atMS, want int64 }{{15, 12_000, 35}, {15, 14_000, 0}, {10, 14_000, 5}, {30, 14_000, 20}, {15, 30_000, 35}} {
-		if got := c.moved(park, 50, fall.to, t0+fall.atMS, t0+fall.atMS); got != fall.want {
-			t.Errorf("%+v counts as %d tenths", fall, got)
+	for _, fall := range []struct{ to, atMS, want int64 }{{150, 12_000, 350}, {150, 14_000, 0}, {100, 14_000, 50}, {300, 14_000, 200}, {150, 30_000, 350}} {
+		if got := c.moved(park, 500, fall.to, t0+fall.atMS, t0+fall.atMS); got != fall.want {
+			t.Errorf("%+v counts as %d hundredths", fall, got)
 		}
 	}
 }
@@ -86,7 +86,7 @@ func TestADropMayLackItsNeighboursOnlyBeforeTheyAreHeard(t *testing.T) {
 		excused bool
 	}{{record.Calm, 1000, true}, {record.Calm, 6000, false}, {record.Faulty, 6000, true}} {
 		c.timeline = timeline{{Mode: drop.mode}}
-		got := record.Multiplier{Cell: park, Multiplier: float64(rule.max) / 10, Previous: 5, PublishedMS: s.put.End.MS() + drop.afterMS, Inputs: record.Inputs{OwnTarget: 1}}
+		got := record.Multiplier{Cell: park, Multiplier: float64(rule.max) / 100, Previous: 5, PublishedMS: s.put.End.MS() + drop.afterMS, Inputs: record.Inputs{OwnTarget: 1}}
 		if _, consistent := c.targetOf(got, rule); consistent != drop.excused {
 			t.Errorf("%+v: got %t", drop, consistent)
 		}

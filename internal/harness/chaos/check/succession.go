@@ -106,9 +106,9 @@ func (c *Checker) checkSuccession(call *record.Call, earlier, later record.Multi
 	if earlier.Epoch != later.Epoch {
 		rule = PriceReset
 	}
-	from, unseen := tenths(earlier.Multiplier), int64(min(later.Version-earlier.Version-1, ceilingPrice))
-	between := c.moved(later.Cell, from, tenths(later.Previous), earlier.PublishedMS, later.PublishedMS)
-	follows := between <= maxStep*unseen && (unseen != 1 || from != tenths(later.Previous))
+	from, unseen := hundredths(earlier.Multiplier), int64(min(later.Version-earlier.Version-1, ceilingPrice))
+	between := c.moved(later.Cell, from, hundredths(later.Previous), earlier.PublishedMS, later.PublishedMS)
+	follows := between <= maxStep*unseen && (unseen != 1 || from != hundredths(later.Previous))
 	switch {
 	case later.PublishedMS == 0:
 		follows = earlier.PublishedMS == 0 || call.End.Sub(record.FromMS(earlier.PublishedMS)) > forgettable
@@ -129,7 +129,7 @@ func (c *Checker) checkSuccession(call *record.Call, earlier, later record.Multi
 }
 
 func (c *Checker) moveOf(m record.Multiplier) int64 {
-	return c.moved(m.Cell, tenths(m.Previous), tenths(m.Multiplier), m.PublishedMS, m.PublishedMS)
+	return c.moved(m.Cell, hundredths(m.Previous), hundredths(m.Multiplier), m.PublishedMS, m.PublishedMS)
 }
 
 // checkPace adds up the least that a cell can have moved in the span that ends with seen[i].
@@ -138,10 +138,10 @@ func (c *Checker) checkPace(call *record.Call, seen []sighting, i int) {
 	moved := c.moveOf(last)
 	for i = c.ancestor(seen, i); i >= 0 && seen[i].PublishedMS != 0 && last.PublishedMS-seen[i].PublishedMS < paceSpan; i = c.ancestor(seen, i) {
 		if earlier := seen[i].Multiplier; earlier.Version < first.Version { // not the same one under an earlier epoch
-			moved, first = moved+c.moveOf(earlier)+c.moved(last.Cell, tenths(earlier.Multiplier), tenths(first.Previous), earlier.PublishedMS, first.PublishedMS), earlier
+			moved, first = moved+c.moveOf(earlier)+c.moved(last.Cell, hundredths(earlier.Multiplier), hundredths(first.Previous), earlier.PublishedMS, first.PublishedMS), earlier
 		}
 	}
 	if count := last.Version - first.Version + 1; count > maxPublications || count > 1 && moved > maxStep {
-		c.blame(call, PriceRate, "%d publications moved by %d tenths in %d ms, from %+v to %+v", count, moved, last.PublishedMS-first.PublishedMS, first, last)
+		c.blame(call, PriceRate, "%d publications moved by %d hundredths in %d ms, from %+v to %+v", count, moved, last.PublishedMS-first.PublishedMS, first, last)
 	}
 }

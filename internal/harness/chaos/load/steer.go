@@ -37,6 +37,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 			l.addSmoothing(steer.Policy, steer.Holds)
 			l.addFreeDrivers(steer.Policy, steer.Holds)
 			l.addSignalRule(steer.Policy, steer.Holds)
+			addHundredths(steer.Policy)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -52,6 +53,9 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 func (l *Load) drawCap(random *rand.Rand, holds map[string][]string) *record.Cap {
 	id := random.Uint64() | 1
 	c := &record.Cap{ID: fmt.Sprintf("%016x", id), Product: l.drawProduct(id), Max: pick(random, []float64{1, 1, 1.2, 1.5, 2.3}), Areas: l.drawAreas(random, holds)}
+	if id>>32%4 == 0 {
+		c.Max = []float64{1.01, 1.25, 1.99}[id>>40%3]
+	}
 	if random.IntN(3) == 0 {
 		c.UntilMS = record.Now().Add(2*time.Second + upTo(random, 20*time.Second)).MS()
 	}
@@ -101,6 +105,18 @@ func (l *Load) addSmoothing(policy *record.Policy, holds map[string][]string) {
 func (l *Load) addFreeDrivers(policy *record.Policy, holds map[string][]string) {
 	if zone := l.city.zones[zoneCount-1]; l.FreeDrivers {
 		policy.Rules, holds[zone.Name] = append(policy.Rules, record.Rule{Areas: []string{zone.Name}, Target: record.FreeTarget}), zone.Cells
+	}
+}
+
+// addHundredths gives some rules a tick, and other numbers that are not whole tenths.
+func addHundredths(policy *record.Policy) {
+	random := rand.New(rand.NewPCG(policy.RequestID, 6))
+	for i := range policy.Rules {
+		if r := &policy.Rules[i]; random.IntN(3) == 0 {
+			r.Tick = pick(random, []float64{0, 0.01, 0.05, 0.25})
+			r.Max = pick(random, []float64{r.Max, r.Max, 1.25, 2.77})
+			r.Step = pick(random, []float64{r.Step, r.Step, 0.25, 0.37})
+		}
 	}
 }
 

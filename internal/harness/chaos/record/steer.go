@@ -41,6 +41,7 @@ type Rule struct {
 	Product string   `json:"product,omitempty"`
 	Max     float64  `json:"max,omitempty"`
 	Step    float64  `json:"step,omitempty"`
+	Tick    float64  `json:"tick,omitempty"`
 	Cushion int64    `json:"cushion,omitempty"`
 
 	Target    string  `json:"target,omitempty"` // one of those below

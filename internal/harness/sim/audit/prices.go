@@ -23,7 +23,7 @@ type Prices struct {
 	// Steering is set if operators set caps and put policies.
 	Steering *Steering
 
-	step      rule.Tenths
+	step      rule.Hundredths
 	overrides []span
 	disorders []span
 	takeovers []takeover
@@ -31,7 +31,7 @@ type Prices struct {
 	homings   uint64 // one, once zones have been sent home unordered
 	last      map[event.Cell]sighted
 	owners    map[cellEpoch]string
-	values    map[cellVersion]rule.Tenths
+	values    map[cellVersion]rule.Hundredths
 	chains    map[chainID]*chain
 }
 
@@ -75,9 +75,9 @@ type chain struct {
 }
 
 // NewPrices has seen nothing. step is the most that a price may move in a second.
-func NewPrices(step rule.Tenths) *Prices {
+func NewPrices(step rule.Hundredths) *Prices {
 	return &Prices{Excuses: excuses.Tally{}, step: step, last: map[event.Cell]sighted{}, owners: map[cellEpoch]string{},
-		values: map[cellVersion]rule.Tenths{}, chains: map[chainID]*chain{}}
+		values: map[cellVersion]rule.Hundredths{}, chains: map[chainID]*chain{}}
 }
 
 // Restored returns the judge of a cluster that has been put back on a backup, so that prices go on from old ones.
@@ -246,7 +246,7 @@ func (p *Prices) follows(c *chain, last, got *board.Quote) error {
 		return errTooFast
 	}
 	c.recent = append(slices.DeleteFunc(c.recent, func(q board.Quote) bool { return got.Published-q.Published >= 1000 }), *got)
-	var moved rule.Tenths
+	var moved rule.Hundredths
 	for _, q := range c.recent {
 		moved += p.moved(q.Cell, q.Previous, q.Value)
 	}
@@ -257,7 +257,7 @@ func (p *Prices) follows(c *chain, last, got *board.Quote) error {
 }
 
 // moved is how much of a change the limit on steps applies to: all but a drop to a cap or a max.
-func (p *Prices) moved(cell event.Cell, from, to rule.Tenths) rule.Tenths {
+func (p *Prices) moved(cell event.Cell, from, to rule.Hundredths) rule.Hundredths {
 	if p.Steering != nil && to < from {
 		if ceiling := p.Steering.lowestCeiling(cell, to); p.Excuses.Grant("fall_under_caps", ceiling < from) {
 			return ceiling - to
@@ -266,4 +266,4 @@ func (p *Prices) moved(cell event.Cell, from, to rule.Tenths) rule.Tenths {
 	return distance(from, to)
 }
 
-func distance(a, b rule.Tenths) rule.Tenths { return max(a, b) - min(a, b) }
+func distance(a, b rule.Hundredths) rule.Hundredths { return max(a, b) - min(a, b) }

@@ -30,10 +30,10 @@ func TestOnlyAnOverrideExcusesAReset(t *testing.T) {
 		"going home after a takeover":    {func(p *Prices) { p.Override(s, 2*s); p.HandBack() }, lease.EpochOf(101, 1), errReset},
 		"a move after a takeover":        {func(p *Prices) { p.Override(s, 2*s); p.Move() }, lease.EpochOf(101, 1), errReset},
 	} {
-		p, surging := NewPrices(5), board.Publication{Epoch: lease.EpochOf(100, 1)}
-		surging.Version, surging.Published, surging.Previous, surging.Value = 9, 10_000, 19, 20
+		p, surging := NewPrices(50), board.Publication{Epoch: lease.EpochOf(100, 1)}
+		surging.Version, surging.Published, surging.Previous, surging.Value = 9, 10_000, 190, 200
 		reset := board.Publication{Epoch: c.epoch}
-		reset.Previous, reset.Value = 10, 10
+		reset.Previous, reset.Value = 100, 100
 		c.override(p)
 		if err := errors.Join(p.Saw("a", surging, 10*s), p.Saw("b", reset, 11*s)); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)

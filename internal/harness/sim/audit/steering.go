@@ -32,7 +32,7 @@ type Ack struct {
 // Cap is one that has been sent.
 type Cap struct {
 	ID  uint64
-	Max rule.Tenths
+	Max rule.Hundredths
 	Scope
 	LiftSent    bool
 	Set, Lifted Ack
@@ -41,9 +41,9 @@ type Cap struct {
 // Rule has the terms that the judge goes by.
 type Rule struct {
 	Scope
-	Max, Step rule.Tenths
-	Cushion   uint32
-	Smoothing float64
+	Max, Step, Tick rule.Hundredths
+	Cushion         uint32
+	Smoothing       float64
 }
 
 // Policy is one that has been sent.
@@ -109,7 +109,8 @@ func (s *Steering) Saw(got *board.Publication) error {
 		return nil
 	}
 	t := p.ruleOf(got.Cell, s.Default)
-	target := rule.Tenths(min(max(10*(got.Demand+uint64(t.Cushion))/(got.Supply+uint64(t.Cushion)), 10), uint64(t.Max)))
+	ticks := (max(100*(got.Demand+uint64(t.Cushion))/(got.Supply+uint64(t.Cushion)), 100) - 100) / uint64(t.Tick)
+	target := rule.Hundredths(min(100+ticks*uint64(t.Tick), uint64(t.Max)))
 	dropped := got.Value < got.Previous && (got.Cap != 0 || got.Value == t.Max)
 	toward := t.Smoothing != 0 || min(got.Previous, target) <= got.Value && got.Value <= max(got.Previous, target)
 	if got.Value > t.Max || !dropped && (!toward || distance(got.Value, got.Previous) > t.Step) {
@@ -137,8 +138,8 @@ func (p *Policy) ruleOf(cell event.Cell, otherwise Rule) Rule {
 }
 
 // lowestCeiling is the lowest cap or max that has been sent for a cell, of those that are at least floor.
-func (s *Steering) lowestCeiling(cell event.Cell, floor rule.Tenths) rule.Tenths {
-	ceilings := []rule.Tenths{s.Default.Max, ^rule.Tenths(0)}
+func (s *Steering) lowestCeiling(cell event.Cell, floor rule.Hundredths) rule.Hundredths {
+	ceilings := []rule.Hundredths{s.Default.Max, ^rule.Hundredths(0)}
 	for _, k := range s.caps {
 		if k.covers(cell) {
 			ceilings = append(ceilings, k.Max)
@@ -147,5 +148,5 @@ func (s *Steering) lowestCeiling(cell event.Cell, floor rule.Tenths) rule.Tenths
 	for _, p := range s.policies {
 		ceilings = append(ceilings, p.ruleOf(cell, s.Default).Max)
 	}
-	return slices.Min(slices.DeleteFunc(ceilings, func(c rule.Tenths) bool { return c < floor }))
+	return slices.Min(slices.DeleteFunc(ceilings, func(c rule.Hundredths) bool { return c < floor }))
 }

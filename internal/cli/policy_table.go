@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/policy/rule"
+)
+
+// ruleColumn shows one field of a rule, as "" if it is left out.
+type ruleColumn struct {
+	heading  string
+	text     func(*apiv1.Rule) string
+	optional bool // it is shown only if some rule has the field
+}
+
+var ruleColumns = []ruleColumn{
+	{"MAX", func(r *apiv1.Rule) string { return showGiven(r.Max, rule.Show) }, false},
+	{"STEP", func(r *apiv1.Rule) string { return showGiven(r.Step, rule.Show) }, false},
+	{"TICK", func(r *apiv1.Rule) string { return showGiven(r.Tick, rule.Show) }, true},
+	{"WEIGHTS", func(r *apiv1.Rule) string { return either(r.Weights != nil, fmt.Sprint(r.Weights), "") }, false},
+	{"CUSHION", func(r *apiv1.Rule) string { return either(r.Cushion != nil, fmt.Sprint(r.GetCushion()), "") }, false},
+	{"DEADBAND", func(r *apiv1.Rule) string { return showGiven(r.Deadband, rule.Show) }, false},
+	{"SMOOTHING", func(r *apiv1.Rule) string { return either(r.Smoothing != nil, fmt.Sprint(r.GetSmoothing()), "") }, false},
+	{"TARGET", func(r *apiv1.Rule) string { return strings.Join(strings.Fields(r.GetTarget()), " ") }, false},
+}
+
+func showGiven[T any](field *T, show func(T) string) string {
+	if field == nil {
+		return ""
+	}
+	return show(*field)
+}
+
+func printRules(out io.Writer, rules []*apiv1.Rule) {
+	columns := slices.DeleteFunc(slices.Clone(ruleColumns), func(c ruleColumn) bool {
+		return c.optional && !slices.ContainsFunc(rules, func(r *apiv1.Rule) bool { return c.text(r) != "" })
+	})
+	headings := []any{"RULE", "WHERE"}
+	for _, c := range columns {
+		headings = append(headings, c.heading)
+	}
+	t := newTable(out, headings...)
+	for i, r := range rules {
+		row := []any{i, describeScope(r.Areas, r.Product)}
+		for _, c := range columns {
+			row = append(row, cmp.Or(c.text(r), "-"))
+		}
+		t.row(row...)
+	}
+	t.flush()
+}
