@@ -2023,6 +2023,12 @@ components:
                     type: number
                     description: 'From 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these. Left out: 0.1.'
                     format: double
+                min:
+                    type: number
+                    description: |-
+                        A floor for every cell of the areas, also one that has had no event. It is reached by steps, and a cap beats it.
+                         It needs areas, and those of all a policy's floors may hold 100,000 cells.
+                    format: double
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
             type: object

@@ -27,8 +27,8 @@ func (c *cluster) python(program, cell string) string {
 }
 
 // mirrorOf opens a Go mirror of the tests' zone.
-func (c *cluster) mirrorOf(library *client.Client) *client.Mirror {
-	mirror, err := library.Mirror(c.patiently(), []client.Area{zone}, client.MirrorOptions{})
+func (c *cluster) mirrorOf(library *client.Client, allowPartial bool) *client.Mirror {
+	mirror, err := library.Mirror(c.patiently(), []client.Area{zone}, client.MirrorOptions{AllowPartial: allowPartial})
 	must(c.t, err)
 	return mirror
 }
@@ -79,8 +79,8 @@ func (c *cluster) followGuide(folder, block string) string {
 func TestThePriceListGuide(t *testing.T) {
 	c := newCluster(t)
 	const cell = "892a100d2c3ffff"
-	blocks := shellBlocks(t, "price-lists.md", 2)
-	mirror := c.mirrorOf(c.dialEast())
+	blocks := shellBlocks(t, "price-lists.md", 3)
+	mirror := c.mirrorOf(c.dialEast(), false)
 	c.followGuide(t.TempDir(), blocks[0])
 	c.crowd(cell)
 	c.priceReaches(cell, 1.37)
@@ -100,6 +100,9 @@ print(client.mirror(sys.argv[1]).multiplier(sys.argv[1])["multiplier"], client.m
 	c.waitUntilCutShows()
 	contains(t, c.followGuide(t.TempDir(), blocks[1]), "to 1.25")
 	c.priceReaches(cell, 1.25)
+	c.followGuide(t.TempDir(), strings.Replace(blocks[2], "--dir", "--region east --dir", 1))
+	const silent = "892a103b103ffff"
+	c.mirrorGives(c.mirrorOf(c.dialEast(), true), silent, func(m *apiv1.Multiplier) bool { return m.Multiplier == 1.25 })
 	c.Heal()
 	c.waitUntilHealthy()
 	c.run("zone", "move", zone, "--to", west)
@@ -107,7 +110,20 @@ print(client.mirror(sys.argv[1]).multiplier(sys.argv[1])["multiplier"], client.m
 	for _, region := range regions {
 		got := multipliersOf(c.publicationsOf(region, cell))
 		must(t, unless(slices.Equal(got, []float64{1.13, 1.26, 1.37, 1.25}), "%s has the history %v", region, got))
+		got = multipliersOf(c.publicationsOf(region, silent))
+		must(t, unless(slices.Equal(got, []float64{1.13, 1.25}), "%s has the history %v of a cell with a floor", region, got))
+		var area struct{ Multipliers []any }
+		must(t, c.steer(region, http.MethodGet, "/v1/multipliers?area="+zone, "", &area))
+		must(t, unless(len(area.Multipliers) == 1+49, "%d cells are above 1.0", len(area.Multipliers)))
 	}
+	var off priceCap
+	must(t, c.steer(west, http.MethodPost, "/v1/caps", `{"max": 1}`, &off))
+	must(t, unless(c.priceAfter(silent, off.CommitMs).Multiplier == 1, "a floor beats a cap"))
+	c.run("cap", "lift", off.ID)
+	c.priceReaches(silent, 1.25)
+	c.run("policy", "set", "--area", "872a103b1ffffff", "--min", "1")
+	c.priceReaches(silent, 1)
+	fails(t, "needs areas", "policy", "set", "--min", "1.2", "--dir", c.dir)
 	fails(t, "whole number of hundredths", "cap", "set", "1.255", "--dir", c.dir)
 	fails(t, "from 0.01 to 1.0", "policy", "set", "--tick", "2", "--dir", c.dir)
 }

@@ -491,7 +491,10 @@ type Rule struct {
 	// From 0 to 1: the weight that the mean of the neighbouring cells' own targets has in a cell's target.
 	Smoothing *float64 `protobuf:"fixed64,9,opt,name=smoothing,proto3,oneof" json:"smoothing,omitempty"`
 	// From 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these. Left out: 0.1.
-	Tick          *float64 `protobuf:"fixed64,10,opt,name=tick,proto3,oneof" json:"tick,omitempty"`
+	Tick *float64 `protobuf:"fixed64,10,opt,name=tick,proto3,oneof" json:"tick,omitempty"`
+	// A floor for every cell of the areas, also one that has had no event. It is reached by steps, and a cap beats it.
+	// It needs areas, and those of all a policy's floors may hold 100,000 cells.
+	Min           *float64 `protobuf:"fixed64,11,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +595,13 @@ func (x *Rule) GetSmoothing() float64 {
 func (x *Rule) GetTick() float64 {
 	if x != nil && x.Tick != nil {
 		return *x.Tick
+	}
+	return 0
+}
+
+func (x *Rule) GetMin() float64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
 	}
 	return 0
 }
@@ -965,7 +975,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xe5\x02\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\x84\x03\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -977,7 +987,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\aproduct\x18\b \x01(\tR\aproduct\x12!\n" +
 	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01\x12\x17\n" +
 	"\x04tick\x18\n" +
-	" \x01(\x01H\x06R\x04tick\x88\x01\x01B\x06\n" +
+	" \x01(\x01H\x06R\x04tick\x88\x01\x01\x12\x15\n" +
+	"\x03min\x18\v \x01(\x01H\aR\x03min\x88\x01\x01B\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +
@@ -986,7 +997,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\t_deadbandB\f\n" +
 	"\n" +
 	"_smoothingB\a\n" +
-	"\x05_tick\"\x98\x02\n" +
+	"\x05_tickB\x06\n" +
+	"\x04_min\"\x98\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.twinsurge.v1.RuleR\x05rules\x12\x1b\n" +

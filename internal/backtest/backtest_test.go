@@ -62,8 +62,13 @@ func recount(events []event.Event, tick event.Millis) (windows [3]window.Window)
 	return windows
 }
 
+type key struct {
+	policy int
+	cell   event.Cell
+}
+
 // plainly prices every cell at every tick from a recount, and lists the windows of each minute too.
-func plainly(b *Backtest, byCell map[event.Cell][]event.Event, from, to event.Millis) (lines []string) {
+func plainly(b *Backtest, quotes map[key]board.Quote, byCell map[event.Cell][]event.Event, from, to event.Millis) (lines []string) {
 	var cells []event.Cell
 	for cell := range byCell {
 		around := grid.Around(cell)
@@ -71,11 +76,7 @@ func plainly(b *Backtest, byCell map[event.Cell][]event.Event, from, to event.Mi
 	}
 	slices.Sort(cells)
 	cells = slices.Compact(cells)
-	type key struct {
-		policy int
-		cell   event.Cell
-	}
-	quotes, heard := map[key]board.Quote{}, map[key]rule.Hundredths{}
+	heard := map[key]rule.Hundredths{}
 	for tick := from; tick <= to; tick += board.Tick {
 		inputs := make([]rule.Inputs, len(cells))
 		for i, cell := range cells {
@@ -119,15 +120,18 @@ func plainly(b *Backtest, byCell map[event.Cell][]event.Event, from, to event.Mi
 
 func TestEveryPriceAndWindowIsThatOfARecount(t *testing.T) {
 	rules := []string{"", `{"target": "math.sqrt((requests_60 + trips_300) / drivers_60)", "smoothing": 0.5, "deadband": 0.2}`,
-		fmt.Sprintf(`{"areas": ["%v"], "smoothing": 0.8, "step": 0.1}, {"max": 2}`, centre)}
+		fmt.Sprintf(`{"areas": ["%v"], "smoothing": 0.8, "step": 0.1}, {"max": 2}`, centre),
+		fmt.Sprintf(`{"areas": ["%v", "%v"], "min": 1.25, "tick": 0.03, "smoothing": 0.1}`, centre, grid.Around(centre)[5])}
 	random := rand.New(rand.NewPCG(3, 4))
 	var all []event.Event
 	var want []string
+	quotes := map[key]board.Quote{}
 	const years = 5 * 365 * 86_400_000
 	for _, from := range []event.Millis{began - years, began} {
-		byCell := map[event.Cell][]event.Event{}
+		all = append(all, event.Event{Time: from - 1, Cell: centre, Kind: event.DriverBusy}) // so that the first tick is known
+		byCell := map[event.Cell][]event.Event{centre: {all[len(all)-1]}}
 		for range 400 {
-			e := event.Event{Time: from + event.Millis(random.IntN(400)*250-random.IntN(2)+random.IntN(2)*random.IntN(250)), Cell: grid.Around(centre)[random.IntN(3)],
+			e := event.Event{Time: from + event.Millis(250+random.IntN(400)*250-random.IntN(2)+random.IntN(2)*random.IntN(250)), Cell: grid.Around(centre)[random.IntN(3)],
 				Kind: []event.Kind{event.DriverAvailable, event.DriverBusy, event.TripCompleted, event.RideRequest}[min(random.IntN(7), 3)], Actor: random.Uint64N(64)}
 			if e.Kind == event.TripCompleted {
 				e.FareCents = random.Uint32()
@@ -135,7 +139,7 @@ func TestEveryPriceAndWindowIsThatOfARecount(t *testing.T) {
 			byCell[e.Cell] = append(byCell[e.Cell], e)
 			all = append(all, e)
 		}
-		want = append(want, plainly(backtestOf(rules...), byCell, from, min(from+1_050_000, began+120_000))...)
+		want = append(want, plainly(backtestOf(rules...), quotes, byCell, from, min(from+1_050_000, began+120_000))...)
 	}
 	all = append(all, event.Event{Time: began + 120_000, Cell: centre, Kind: event.DriverBusy})
 

@@ -77,6 +77,15 @@ func newPart(b *Backtest, events *Events, number int, span Span) (_ *part, err e
 		return nil, err
 	}
 	p.indexOf(0) // for the slots that have had no cell
+	_, first, _ := events.Span()
+	for _, r := range p.pricers {
+		r.tick = board.NextTick(first) - board.Tick
+		for cell := range r.book.Floors.All {
+			if events.partOf(cell) == number {
+				r.stir(p.indexOf(cell))
+			}
+		}
+	}
 	p.windows.Watch(p.release)
 	publisher.WatchInputs(p.windows.Range, books...)
 	return p, nil

@@ -60,6 +60,7 @@ with your change.`,
 	flags, areas, asJSON := cmd.Flags(), areaFlag(cmd), jsonFlag(cmd)
 	product := coveredProductFlag(cmd)
 	highest := flags.Float64("max", 0, "the highest multiplier")
+	lowest := flags.Float64("min", 0, "a floor for every cell of the areas; 1 to remove it")
 	step := flags.Float64("step", 0, "the most that a multiplier moves in a second")
 	tick := flags.Float64("tick", 0, "from 0.01 to 1.0: a target is rounded down to 1.0 plus a whole number of these")
 	weights := flags.Int32Slice("weights", nil, "of the 1, 5 and 15 minute windows")
@@ -67,10 +68,15 @@ with your change.`,
 	target := flags.String("target", "", "a CEL expression for the target, in place of the weights and the cushion; empty to remove it")
 	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
 	smoothing := flags.Float64("smoothing", 0, "the weight of the neighbouring cells' targets, from 0 to 1")
-	cmd.MarkFlagsOneRequired("max", "step", "tick", "weights", "cushion", "target", "deadband", "smoothing")
+	cmd.MarkFlagsOneRequired("max", "min", "step", "tick", "weights", "cushion", "target", "deadband", "smoothing")
 	edit := func(r *apiv1.Rule) {
 		if flags.Changed("max") {
 			r.Max = highest
+		}
+		if flags.Changed("min") {
+			if r.Min = lowest; *lowest == 1 {
+				r.Min = nil
+			}
 		}
 		if flags.Changed("step") {
 			r.Step = step

@@ -20,6 +20,7 @@ type ruleColumn struct {
 
 var ruleColumns = []ruleColumn{
 	{"MAX", func(r *apiv1.Rule) string { return showGiven(r.Max, rule.Show) }, false},
+	{"MIN", func(r *apiv1.Rule) string { return showGiven(r.Min, rule.Show) }, true},
 	{"STEP", func(r *apiv1.Rule) string { return showGiven(r.Step, rule.Show) }, false},
 	{"TICK", func(r *apiv1.Rule) string { return showGiven(r.Tick, rule.Show) }, true},
 	{"WEIGHTS", func(r *apiv1.Rule) string { return either(r.Weights != nil, fmt.Sprint(r.Weights), "") }, false},

@@ -121,6 +121,15 @@ func (a *Area) Zones(yield func(Cell) bool) {
 	}
 }
 
+// Cells yields the area's cells in order, for the default product. There may be billions.
+func (a *Area) Cells(yield func(Cell) bool) {
+	for _, part := range a.parts {
+		if !descend(part, a.resolution, yield) {
+			return
+		}
+	}
+}
+
 // descend passes yield c's descendants of a resolution, and reports whether it took them all.
 func descend(c Cell, resolution int, yield func(Cell) bool) bool {
 	if c.Resolution() >= resolution {

@@ -167,7 +167,7 @@ func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*regi
 		return nil, err
 	}
 	if field := register.BeyondVersion5(request); field != "" && p.node.gateway.TwinIsBefore(6) {
-		return nil, refusal.New(refusal.Invalid, "%s: %v was last heard running version 5 or earlier, which has only whole tenths and no tick: "+
+		return nil, refusal.New(refusal.Invalid, "%s: %v was last heard running version 5 or earlier, which has only whole tenths, and lacks the newer fields of a rule: "+
 			"do without this until both regions are upgraded and connected", field, p.node.Region.Twin())
 	}
 	if err := p.checkSmoothing(ctx, request.GetPutPolicy()); err != nil {

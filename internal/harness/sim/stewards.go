@@ -94,6 +94,10 @@ func (r *run) experiment(t *audit.Rule, asked *apiv1.Rule) {
 	t.Tick = world.Pick[rule.Hundredths](r.World, 1, 5, 10, 30, 100)
 	t.Max = world.Pick(r.World, t.Max, 125, 277)
 	t.Step = world.Pick(r.World, t.Step, 7, 25)
+	if t.Area != 0 && r.shape.cluster.Resolution-t.Area.Resolution() <= 2 && r.Chance(0.5) {
+		t.Min = min(world.Pick[rule.Hundredths](r.World, 110, 125, 300), t.Max)
+		asked.Min = new(t.Min.Float())
+	}
 	asked.Tick, asked.Max, asked.Step = new(t.Tick.Float()), new(t.Max.Float()), new(t.Step.Float())
 }
 

@@ -119,20 +119,24 @@ func TestOfTwoConcurrentPoliciesTheLaterWinsAndTheOtherIsReported(t *testing.T) 
 func TestABadRequestIsRefusedByItsField(t *testing.T) {
 	id := CapID(1)
 	for field, request := range map[string]*pb.Request{
-		"max: it is needed":     setCap(&apiv1.SetCapRequest{Id: id}),
-		"max: 1.255":            setCap(&apiv1.SetCapRequest{Id: id, Max: 1.255}),
-		"rules[0].tick is 0.0":  putPolicy(1, nil, &apiv1.Rule{Tick: new(0.0)}),
-		"rules[0].tick is 1.01": putPolicy(1, nil, &apiv1.Rule{Tick: new(1.01)}),
-		"rules[0].tick: 0.005":  putPolicy(1, nil, &apiv1.Rule{Tick: new(0.005)}),
-		"areas[1]: 8a":          setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Areas: []string{cell, "8a2a100d2c07fff"}}),
-		"reason":                setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Reason: strings.Repeat("x", 1001)}),
-		"id":                    liftCap("12"),
-		"rules[1].step":         putPolicy(1, nil, &apiv1.Rule{}, &apiv1.Rule{Step: new(0.0)}),
-		"rules[0].max":          putPolicy(1, nil, &apiv1.Rule{Max: new(0.9)}),
-		"rules[0].cushion":      putPolicy(1, nil, &apiv1.Rule{Cushion: new(uint32)}),
-		"rules[0].weights:":     putPolicy(1, nil, &apiv1.Rule{Weights: []uint32{1}}),
-		"rules[0].weights ":     putPolicy(1, nil, &apiv1.Rule{Weights: []uint32{0, 0, 0}}),
-		"rules[0].areas[0]":     putPolicy(1, nil, &apiv1.Rule{Areas: []string{"downtown"}}),
+		"max: it is needed":                    setCap(&apiv1.SetCapRequest{Id: id}),
+		"max: 1.255":                           setCap(&apiv1.SetCapRequest{Id: id, Max: 1.255}),
+		"rules[0].tick is 0.0":                 putPolicy(1, nil, &apiv1.Rule{Tick: new(0.0)}),
+		"rules[0].tick is 1.01":                putPolicy(1, nil, &apiv1.Rule{Tick: new(1.01)}),
+		"rules[0].tick: 0.005":                 putPolicy(1, nil, &apiv1.Rule{Tick: new(0.005)}),
+		"areas[1]: 8a":                         setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Areas: []string{cell, "8a2a100d2c07fff"}}),
+		"reason":                               setCap(&apiv1.SetCapRequest{Id: id, Max: 1, Reason: strings.Repeat("x", 1001)}),
+		"id":                                   liftCap("12"),
+		"rules[1].step":                        putPolicy(1, nil, &apiv1.Rule{}, &apiv1.Rule{Step: new(0.0)}),
+		"rules[0].max":                         putPolicy(1, nil, &apiv1.Rule{Max: new(0.9)}),
+		"rules[0].min is 0.9":                  putPolicy(1, nil, &apiv1.Rule{Areas: []string{cell}, Min: new(0.9)}),
+		"rules[0].min is 5.01":                 putPolicy(1, nil, &apiv1.Rule{Areas: []string{cell}, Min: new(5.01)}),
+		"rules[0].min: a floor needs":          putPolicy(1, nil, &apiv1.Rule{Min: new(1.2)}),
+		"rules: the areas of those with a min": putPolicy(1, nil, &apiv1.Rule{Areas: []string{"832a10fffffffff"}, Min: new(1.2)}),
+		"rules[0].cushion":                     putPolicy(1, nil, &apiv1.Rule{Cushion: new(uint32)}),
+		"rules[0].weights:":                    putPolicy(1, nil, &apiv1.Rule{Weights: []uint32{1}}),
+		"rules[0].weights ":                    putPolicy(1, nil, &apiv1.Rule{Weights: []uint32{0, 0, 0}}),
+		"rules[0].areas[0]":                    putPolicy(1, nil, &apiv1.Rule{Areas: []string{"downtown"}}),
 	} {
 		if err := Check(request, new(settings.Default()).ForPolicy()); refusal.ReasonOf(err) != refusal.Invalid || !strings.HasPrefix(err.Error(), field) {
 			t.Errorf("want %q, got %v", field, err)

@@ -23,6 +23,8 @@ const (
 	maxTargets = 16
 	// maxRules bounds a policy's memory, since a rule that takes two bytes of a request takes hundreds once it is parsed.
 	maxRules = 10_000
+	// maxFloored bounds the prices that a policy makes with no event, for each product.
+	maxFloored = 100_000
 )
 
 // CapID writes the ID of a cap, or "" for none.
@@ -44,17 +46,17 @@ func ParseCapID(text string) (uint64, error) {
 
 // Check refuses a request that is wrong whatever the register holds.
 func Check(request *pb.Request, cluster *rule.Cluster) error {
-	return check(request, cluster, formula.Compile)
+	return check(request, cluster, formula.Compile, true)
 }
 
-// Screen is Check for the log's leader, which has no time to compile a target. The node that took the request has done that.
+// Screen is Check for the log's leader, which has no time to compile a target or to count cells. The node that took the request has done that.
 func Screen(request *pb.Request, cluster *rule.Cluster) error {
-	return check(request, cluster, func(string, bool, ...event.SignalSpec) (*rule.Formula, error) { return new(rule.Formula), nil })
+	return check(request, cluster, func(string, bool, ...event.SignalSpec) (*rule.Formula, error) { return new(rule.Formula), nil }, false)
 }
 
 type compiler func(text string, freeDrivers bool, signals ...event.SignalSpec) (*rule.Formula, error)
 
-func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err error) {
+func check(request *pb.Request, cluster *rule.Cluster, compile compiler, thorough bool) (err error) {
 	switch call := request.GetCall().(type) {
 	case *pb.Request_SetCap:
 		in := call.SetCap
@@ -64,8 +66,10 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 	case *pb.Request_PutPolicy:
 		if rules := call.PutPolicy.GetRules(); len(rules) > maxRules {
 			err = fmt.Errorf("rules: a policy may have %d, each of which may have many areas", maxRules)
-		} else {
-			_, err = parseRules(rules, cluster, compile)
+		} else if clauses, invalid := parseRules(rules, cluster, compile); invalid != nil {
+			err = invalid
+		} else if thorough {
+			err = checkFloors(clauses, cluster)
 		}
 	}
 	if len(cmp.Or(request.GetSetCap().GetReason(), request.GetLiftCap().GetReason(), request.GetPutPolicy().GetReason())) > maxReasonBytes {
@@ -76,6 +80,19 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler) (err er
 	}
 	if err != nil {
 		return &refusal.Error{Reason: refusal.Invalid, Message: err.Error(), Cause: err}
+	}
+	return nil
+}
+
+func checkFloors(clauses []rule.Clause, cluster *rule.Cluster) error {
+	floors, cells := rule.FloorsOf(clauses, cluster), 0
+	if floors == nil {
+		return nil
+	}
+	for range floors.Area.Cells {
+		if cells++; cells > maxFloored {
+			return fmt.Errorf("rules: the areas of those with a min may hold %d cells in all: use smaller areas", maxFloored)
+		}
 	}
 	return nil
 }
@@ -124,8 +141,14 @@ func (t targets) formula(text string, cluster *rule.Cluster, compile compiler) (
 
 func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error) {
 	c.Rule = cluster.Price
-	if err = cmp.Or(setPrice(&c.Max, "max", in.Max), setPrice(&c.Step, "step", in.Step), setPrice(&c.Tick, "tick", in.Tick), setPrice(&c.Deadband, "deadband", in.Deadband)); err != nil {
+	if err = cmp.Or(setPrice(&c.Max, "max", in.Max), setPrice(&c.Min, "min", in.Min), setPrice(&c.Step, "step", in.Step),
+		setPrice(&c.Tick, "tick", in.Tick), setPrice(&c.Deadband, "deadband", in.Deadband)); err != nil {
 		return c, err
+	}
+	if in.Min != nil && c.Min < rule.Par {
+		return c, fmt.Errorf("min is %v: it must be at least %v, which is no floor", c.Min, rule.Par)
+	} else if c.Min > rule.Par && len(in.Areas) == 0 {
+		return c, errors.New("min: a floor needs areas, since it prices every cell in them")
 	}
 	c.Smoothing = in.GetSmoothing()
 	if in.Cushion != nil {
@@ -232,6 +255,7 @@ func index(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster, compil
 	if policy.Clauses, err = parseRules(ofDeclaredProducts(in.Rules, cluster), cluster, compile); err != nil {
 		return nil, err
 	}
+	policy.Floors = rule.FloorsOf(policy.Clauses, cluster)
 	caps := make([]rule.Cap, len(inForce))
 	for i, c := range inForce {
 		if caps[i], err = parseCap(c, cluster); err != nil {

@@ -31,6 +31,8 @@ func newField(r *apiv1.Rule) string {
 		return "deadband"
 	case r.Tick != nil:
 		return "tick"
+	case r.Min != nil:
+		return "min"
 	}
 	return ""
 }

@@ -11,6 +11,7 @@ import (
 type Policy struct {
 	Version uint64
 	Clauses []Clause
+	Floors  *Floors // nil if no clause has one
 }
 
 // Past says when the latest policies took over. Each Succession's predecessor is the next, with no policy left out between.
@@ -60,6 +61,7 @@ type Book struct {
 	Reads   Set             // by any rule's Formula
 	Signals event.SignalSet // likewise
 	Smooths bool            // some rule has Smoothing
+	Floors  *Floors
 	Past    Past
 	// LostProducts are named by rules or caps, and not declared, so those match no cell.
 	LostProducts []string
@@ -97,7 +99,7 @@ func (m match) with(o match) match {
 // NewBook indexes valid rules, and the caps in force. Cells that no clause matches get the fallback.
 func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 	none := match{rule: int32(len(policy.Clauses)), ceiling: math.MaxUint32}
-	b := &Book{Version: policy.Version, clauses: append(slices.Clip(policy.Clauses), Clause{Rule: fallback}), caps: []Cap{{}}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
+	b := &Book{Version: policy.Version, Floors: policy.Floors, clauses: append(slices.Clip(policy.Clauses), Clause{Rule: fallback}), caps: []Cap{{}}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
 	add := func(s Scope, m match) {
 		t := &b.forAll
 		if s.Product != nil {

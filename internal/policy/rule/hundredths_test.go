@@ -45,6 +45,19 @@ func TestATargetIsRoundedDownToATick(t *testing.T) {
 	}
 }
 
+func TestAFloorComesAfterSmoothingIgnoresTheDeadbandAndYieldsToACap(t *testing.T) {
+	by := Rule{Tick: 10, Min: 125, Max: 500, Deadband: 50, Smoothing: 0.5}
+	for _, c := range []struct{ price, own, ceiling, want Hundredths }{
+		{Par, Par, 500, 125}, {Par, 130, 500, 125}, {Par, 180, 500, 125}, {Par, 200, 500, 150}, {140, Par, 500, 125}, {130, 180, 500, 130},
+		{Par, Failed, 500, 125}, {300, Failed, 500, 300}, {Par, Par, 110, 110}, {Par, Failed, 110, 110}, {125, Par, Par, Par},
+	} {
+		terms := Terms{Rule: &by, Ceiling: c.ceiling}
+		if target, _ := terms.Target(c.own, MeanOf(Par, 1)); terms.Goal(c.price, target) != c.want {
+			t.Errorf("%+v: got %v", c, terms.Goal(c.price, target))
+		}
+	}
+}
+
 // The wanted targets are worked out in tenths, as version 5 did.
 func TestWithNoTickTargetsAreAsInVersion5(t *testing.T) {
 	random, by := rand.New(rand.NewPCG(1, 2)), Default()
@@ -78,6 +91,7 @@ func TestABookKnowsWhereItKeepsTenths(t *testing.T) {
 		"a tick in a part": {clauses: []Clause{changed(Scope{Areas: []event.Cell{airport}}, fine)}},
 		"a max":            {clauses: []Clause{changed(Scope{}, func(r *Rule) { r.Max = 125 })}},
 		"a step":           {clauses: []Clause{changed(Scope{}, func(r *Rule) { r.Step = 25 })}},
+		"a floor":          {clauses: []Clause{changed(Scope{Areas: city}, func(r *Rule) { r.Min = 125 })}},
 		"a cap":            {caps: []Cap{{ID: 1, Max: 125}}},
 		"a deadband":       {clauses: []Clause{changed(Scope{}, func(r *Rule) { r.Deadband = 25 })}, want: true},
 		"another place":    {clauses: []Clause{changed(Scope{Areas: []event.Cell{elsewhere}}, fine)}, want: true},

@@ -19,6 +19,7 @@ type Rule struct {
 
 	// Only a policy changes these.
 	Tick      Hundredths // a target is par plus a whole number of these
+	Min       Hundredths // the floor, or zero for none
 	Formula   *Formula   // gives the target in place of Weights and Cushion, unless it is nil
 	Deadband  Hundredths // how far a target must be from the price to move it
 	Smoothing float64    // the weight of the neighbours' own targets, from 0 to 1
@@ -42,6 +43,8 @@ func (r *Rule) Validate() error {
 		return fmt.Errorf("smoothing is %v: it must be from 0 to 1", r.Smoothing)
 	case r.Step == 0:
 		return fmt.Errorf("step is %v: it must be at least 0.01, or no price could move", r.Step)
+	case r.Min > r.Max:
+		return fmt.Errorf("min is %v: it must not be above max, which is %v", r.Min, r.Max)
 	case r.Tick == 0 || r.Tick > Par:
 		return fmt.Errorf("tick is %v: it must be from 0.01 to 1.0", r.Tick)
 	}
@@ -49,7 +52,9 @@ func (r *Rule) Validate() error {
 }
 
 // InTenths reports whether the rule keeps a price that is in whole tenths so.
-func (r *Rule) InTenths() bool { return r.Tick.InTenths() && r.Max.InTenths() && r.Step.InTenths() }
+func (r *Rule) InTenths() bool {
+	return r.Tick.InTenths() && r.Min.InTenths() && r.Max.InTenths() && r.Step.InTenths()
+}
 
 // Weigh turns distinct riders into demand, or distinct drivers into supply.
 func (r *Rule) Weigh(distinct *[3]uint32) (sum uint64) {

@@ -7,7 +7,7 @@ import (
 )
 
 // A price is found in three stages: the cell's own target, from its windows (Own); its
-// target, from that, its neighbours' and its caps (Target); and its goal, given the price that it has (Goal).
+// target, from that, its neighbours', its floor and its caps (Target); and its goal, given the price that it has (Goal).
 
 // Failed is the target of a cell for which a Formula gives no number.
 const Failed Hundredths = math.MaxUint32
@@ -114,23 +114,26 @@ func (m Mean) Float() float64 { return float64(m) / (100 * meanParts) }
 
 // Target returns the price to move toward, and the cap that holds it down, or zero.
 func (t Terms) Target(own Hundredths, neighbours Mean) (target Hundredths, heldBy uint64) {
-	if target = own; own == Failed {
+	if target = own; own == Failed && t.Min <= t.Ceiling {
 		return Failed, 0
+	} else if own == Failed {
+		return Failed, t.Cap
 	} else if t.Smoothing != 0 {
 		pull := float64(neighbours)/meanParts - float64(own)
 		target = t.onTick(max(Hundredths(float64(own)+float64(t.Smoothing*pull)+slack), Par))
 	}
-	if target > t.Ceiling {
+	if target = max(target, t.Min); target > t.Ceiling {
 		return t.Ceiling, t.Cap
 	}
 	return target, 0
 }
 
 // Goal returns where a price heads: for its target, unless that has failed or lies within
-// the deadband. It needs nothing but the price, so any owner comes to the same.
+// the deadband, which never keeps it from the floor. It needs nothing but the price, so any owner comes to the same.
 func (t Terms) Goal(price, target Hundredths) Hundredths {
-	if target == Failed || target != Par && max(price, target)-min(price, target) < t.Deadband {
-		return min(price, t.Ceiling)
+	floor := max(min(t.Min, t.Ceiling), Par)
+	if target == Failed || target != floor && max(price, target)-min(price, target) < t.Deadband {
+		return min(max(price, floor), t.Ceiling)
 	}
 	return target
 }

@@ -50,6 +50,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if now := (premises{books.Book, len(books.earlier), books.unready, tenure.Digest, r.Claims(), r.Rings.Sources()}); now != r.premises || s.Claims() {
 		r.premises = now
 		r.unsettleAll(locked.Windows())
+		r.stirFloored(id, books.Book)
 		WatchInputs(locked.Windows(), books.Book)
 	}
 	if p.notices = p.notices[:0]; s.Afresh {
@@ -141,6 +142,15 @@ func (r *priced) unsettleAll(windows *window.Range) {
 	}
 	// A slot passes to another cell only when it is settled at par, as any new cell is.
 	windows.Watch(func(slot window.Slot) bool { return int(slot) < len(r.settled) && r.settled[slot] == rule.Par })
+}
+
+// stirFloored adds the cells that have a floor, and may be in no window.
+func (r *priced) stirFloored(id event.Range, book *rule.Book) {
+	for _, cell := range book.Floors.In(id, r.partitioner) {
+		if book.For(cell).Min > r.Quote(cell).Value {
+			r.stirred = append(r.stirred, cell)
+		}
+	}
 }
 
 // changes passes fn the cells that have changed or were stirred, each once. One that is not in memory has the slot zero.

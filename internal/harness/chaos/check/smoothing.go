@@ -16,9 +16,10 @@ func sumOf(mean float64) int64 { return int64(math.Round(mean * 100 * sides)) }
 
 func (t terms) blend(own, neighbours int64) int64 {
 	if t.smoothing == 0 {
-		return own
+		return max(own, t.floor)
 	}
-	return min(t.onTick(max(((100-t.smoothing)*sides*own+t.smoothing*neighbours)/(100*sides), floorPrice)), t.max)
+	mixed := ((100-t.smoothing)*sides*own + t.smoothing*neighbours) / (100 * sides)
+	return min(max(t.onTick(max(mixed, floorPrice)), t.floor), t.max)
 }
 
 // targetOf works a publication's target out again, and reports whether its inputs are those that its terms call for.

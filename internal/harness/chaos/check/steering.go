@@ -15,12 +15,12 @@ const capDelay = 2 * time.Second
 
 // terms are a rule's numbers, in hundredths.
 type terms struct {
-	max, step, cushion, deadband, tick int64
-	smoothing                          int64
-	formula                            string
+	max, step, cushion, deadband, tick, floor int64
+	smoothing                                 int64
+	formula                                   string
 }
 
-var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion, tick: tenth}
+var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion, tick: tenth, floor: floorPrice}
 
 func (t terms) own(demand, supply, rides, free, signal int64) int64 {
 	target := 100 * (demand + t.cushion) / (supply + t.cushion)
@@ -45,7 +45,7 @@ func (t terms) ownWithin(f findings) bounds[int64] {
 
 // slack is how far from a target a price may rest.
 func (t terms) slack(target int64) int64 {
-	if target == floorPrice {
+	if target <= t.floor {
 		return 0
 	}
 	return max(t.deadband-1, 0)
@@ -163,8 +163,8 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 					continue
 				}
 				p.cells[cell] = terms{cmp.Or(hundredths(r.Max), ceilingPrice), cmp.Or(hundredths(r.Step), maxStep), cmp.Or(r.Cushion, cushion), hundredths(r.Deadband),
-					cmp.Or(hundredths(r.Tick), tenth), hundredths(r.Smoothing), r.Target}
-				s.noteFine(cell, r.Max, r.Step, r.Tick)
+					cmp.Or(hundredths(r.Tick), tenth), max(hundredths(r.Min), floorPrice), hundredths(r.Smoothing), r.Target}
+				s.noteFine(cell, r.Max, r.Step, r.Tick, r.Min)
 				s.steered[cell] = true
 			}
 		}
@@ -288,7 +288,8 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 			t.max = min(t.max, value)
 		}
 		goal = min(goal, t.max)
-		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step && distance(goal, previous) > t.slack(goal)
+		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step &&
+			(distance(goal, previous) > t.slack(goal) || value <= t.floor && previous < value)
 		return consistent && value <= t.max && (stepped || value == t.max && previous > value)
 	})
 }
@@ -305,7 +306,7 @@ func (c *Checker) targets(call *record.Call, got record.Multiplier, v vantage, f
 	for _, t := range allowed {
 		own := t.ownWithin(f)
 		low, high := min(ceiling, t.blend(own.least, around.least)), t.blend(own.most, around.most)
-		least, most = min(least, low-t.slack(low)), max(most, high+t.slack(high))
+		least, most = min(least, max(low-t.slack(low), min(t.floor, low))), max(most, high+t.slack(high))
 	}
 	return least, most
 }

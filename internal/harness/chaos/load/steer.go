@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -38,6 +39,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 			l.addFreeDrivers(steer.Policy, steer.Holds)
 			l.addSignalRule(steer.Policy, steer.Holds)
 			addHundredths(steer.Policy)
+			addFloors(steer.Policy)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -116,6 +118,17 @@ func addHundredths(policy *record.Policy) {
 			r.Tick = pick(random, []float64{0, 0.01, 0.05, 0.25})
 			r.Max = pick(random, []float64{r.Max, r.Max, 1.25, 2.77})
 			r.Step = pick(random, []float64{r.Step, r.Step, 0.25, 0.37})
+		}
+	}
+}
+
+// addFloors gives one to some of the rules whose areas have few cells.
+func addFloors(policy *record.Policy) {
+	random := rand.New(rand.NewPCG(policy.RequestID, 7))
+	wide := func(area string) bool { return h3.Cell(h3.IndexFromString(area)).Resolution() < 7 }
+	for i := range policy.Rules {
+		if r := &policy.Rules[i]; !slices.ContainsFunc(r.Areas, wide) && random.IntN(2) == 0 {
+			r.Min = min(pick(random, []float64{1.1, 1.25, 2}), cmp.Or(r.Max, 5))
 		}
 	}
 }

@@ -40,6 +40,7 @@ type Rule struct {
 	Areas   []string `json:"areas"`
 	Product string   `json:"product,omitempty"`
 	Max     float64  `json:"max,omitempty"`
+	Min     float64  `json:"min,omitempty"`
 	Step    float64  `json:"step,omitempty"`
 	Tick    float64  `json:"tick,omitempty"`
 	Cushion int64    `json:"cushion,omitempty"`

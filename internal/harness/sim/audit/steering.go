@@ -41,9 +41,9 @@ type Cap struct {
 // Rule has the terms that the judge goes by.
 type Rule struct {
 	Scope
-	Max, Step, Tick rule.Hundredths
-	Cushion         uint32
-	Smoothing       float64
+	Min, Max, Step, Tick rule.Hundredths
+	Cushion              uint32
+	Smoothing            float64
 }
 
 // Policy is one that has been sent.
@@ -110,7 +110,7 @@ func (s *Steering) Saw(got *board.Publication) error {
 	}
 	t := p.ruleOf(got.Cell, s.Default)
 	ticks := (max(100*(got.Demand+uint64(t.Cushion))/(got.Supply+uint64(t.Cushion)), 100) - 100) / uint64(t.Tick)
-	target := rule.Hundredths(min(100+ticks*uint64(t.Tick), uint64(t.Max)))
+	target := rule.Hundredths(min(max(100+ticks*uint64(t.Tick), uint64(t.Min)), uint64(t.Max)))
 	dropped := got.Value < got.Previous && (got.Cap != 0 || got.Value == t.Max)
 	toward := t.Smoothing != 0 || min(got.Previous, target) <= got.Value && got.Value <= max(got.Previous, target)
 	if got.Value > t.Max || !dropped && (!toward || distance(got.Value, got.Previous) > t.Step) {
