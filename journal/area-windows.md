@@ -23,6 +23,10 @@ The export goes range by range, since a page of the whole world would make a pas
 At the full load's density with full windows, a cell takes 16 µs, so the recount of 3M cells is about 49 CPU-seconds. The profile is flat: a fifth is the table of actors.
 At scale 0.2 on a machine with three times more work than cores, 600,000 cells took 43 s, and the command used 7 CPU-seconds. That run says nothing about delays.
 
+One run at the full load, with ten minutes in the windows and the nodes on 12 cores of a machine that ran nothing else (`scripts/on-cores 12 DIR --scale 1 --fill 10m`): **2,996,744 cells in 50 s**, for 23 CPU-seconds in the command.
+The recount of the load was right. The single read's p99 was 20 to 26 ms during the export, against 12 to 17 around it, so **the gate of 20 ms was missed**. Acks took 70 to 76 ms, against 63 to 68.
+One 5 s interval during the export had reads of 73 ms and acks of 170, and so did one after it. The host withheld a tenth of the CPU time in that run.
+
 ## A wrong guess
 
 The model test reported cells that were not listed. The list was right: the test kept a slice of the events, which a simulated crash later overwrote.
