@@ -98,8 +98,30 @@ func (p *packer) protoBatch(data []byte, batch *apiv1.Batch) bool {
 	return p.seal(batch)
 }
 
+// takeUsualStart reads the fields with which generated code begins nearly every event: a time of this century, a cell, a kind and an actor.
+// It returns the rest, which is all of data if the event begins otherwise.
+func (d *draft) takeUsualStart(data []byte) (rest []byte) {
+	const cellAt, kindAt, actorAt = 9, 9 + cellDigits + 1, 9 + cellDigits + 3
+	const timeMask, timeStart = 0xff_808080808080_ff, uint64(cellField<<3|delimited)<<56 | 0x008080808080<<8 | uint64(timeField<<3|varint)
+	if len(data) <= actorAt {
+		return data
+	}
+	head := binary.LittleEndian.Uint64(data) // the time's tag, its six bytes, and the cell's tag
+	actor, size := protowire.ConsumeVarint(data[actorAt:])
+	if head&timeMask != timeStart || data[cellAt-1] != cellDigits || data[kindAt-1] != kindField<<3|varint || data[actorAt-1] != actorField<<3|varint ||
+		size < 0 || !d.setCell((*[cellDigits]byte)(data[cellAt:])) || !d.setKind(uint64(data[kindAt])) {
+		*d = draft{}
+		return data
+	}
+	d.Time = event.Millis(head>>8&0x7f | head>>9&(0x7f<<7) | head>>10&(0x7f<<14) | head>>11&(0x7f<<21) | head>>12&(0x7f<<28) | head>>13&(0x7f<<35))
+	d.Actor = actor
+	d.seen = 1<<timeField | 1<<cellField | 1<<kindField | 1<<actorField
+	return data[actorAt+size:]
+}
+
 func (p *packer) protoEvent(data []byte) bool {
 	var d draft
+	data = d.takeUsualStart(data)
 	for len(data) > 1 {
 		tag, rest := data[0], data[1:]
 		var value uint64

@@ -111,6 +111,7 @@ func FuzzProto(f *testing.F) {
 	for i := range data {
 		f.Add(data[:i+1])
 		f.Add(slices.Replace(slices.Clone(data), i, i+1, data[i]^8))
+		f.Add(slices.Replace(slices.Clone(data), i, i+1, data[i]^0x80))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got, want apiv1.SendRequest
