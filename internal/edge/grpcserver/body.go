@@ -39,17 +39,16 @@ func (b *body) Read(p []byte) (int, error) {
 		}
 		b.unread, b.left = b.prefix[:], b.prefix.length()
 	}
-	if len(b.unread) > 0 {
-		n := copy(p, b.unread)
-		b.unread = b.unread[n:]
+	n := copy(p, b.unread)
+	b.unread = b.unread[n:]
+	piece := p[n:][:min(len(p)-n, b.left, maxPiece)]
+	if len(piece) == 0 {
 		return n, nil
+	} else if err := b.fill(piece, io.ErrUnexpectedEOF); err != nil {
+		return n, err
 	}
-	p = p[:min(len(p), b.left, maxPiece)]
-	if err := b.fill(p, io.ErrUnexpectedEOF); err != nil {
-		return 0, err
-	}
-	b.left -= len(p)
-	return len(p), nil
+	b.left -= len(piece)
+	return n + len(piece), nil
 }
 
 // fill returns atEnd if the request ends first.

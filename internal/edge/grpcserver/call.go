@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/twinsurge/twinsurge/internal/platform/stack"
 )
 
 // transportStream is the part of grpc-go's own stream that is used here, beyond what its public interface has.
@@ -65,6 +67,7 @@ func (s *server) newCall(ctx context.Context, info *tap.Info) (context.Context, 
 var errAborted = status.New(codes.Internal, "the server has reset the call")
 
 func serveCall(_ any, stream grpc.ServerStream) (err error) {
+	stack.Grow()
 	c := stream.Context().Value(callKey{}).(*call)
 	c.stream, c.transport = stream, grpc.ServerTransportStreamFromContext(stream.Context()).(transportStream)
 	c.body.from = c.transport
