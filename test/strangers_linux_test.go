@@ -70,16 +70,21 @@ func TestStrangersCannotUseUpANode(t *testing.T) {
 	for node, attack := range map[string]struct {
 		name, method, path, token string
 		window                    uint32
+		grpc                      bool
 	}{
-		"east-2": {"bodies that never come", "POST", "/v1/events", "", 65535},
-		"east-3": {"answers that are never taken", "GET", "/healthz", "", 0},
-		"west-1": {"the same, with a token", "GET", "/v1/routes", c.token("--scope", "read"), 0},
+		"east-2": {"bodies that never come", "POST", "/v1/events", "", 65535, false},
+		"east-3": {"answers that are never taken", "GET", "/healthz", "", 0, false},
+		"west-1": {"the same, with a token", "GET", "/v1/routes", c.token("--scope", "read"), 0, false},
+		"west-2": {"gRPC requests that never come", "POST", "/twinsurge.v1.Surge/Send", "", 65535, true},
 	} {
 		t.Run(attack.name, func(t *testing.T) {
 			const connections, streams = 20, 1000
+			headers := []string{":method", attack.method, ":scheme", "https", ":authority", "x", ":path", attack.path, "authorization", "Bearer " + attack.token}
+			if attack.grpc {
+				headers = append(headers, "content-type", "application/grpc", "user-agent", "grpc-go/1")
+			}
 			for range connections {
-				conn := openStreams(t, c.trust, strings.TrimPrefix(c.url(node), "https://"), streams, attack.window, attack.method == "GET",
-					":method", attack.method, ":scheme", "https", ":authority", "x", ":path", attack.path, "authorization", "Bearer "+attack.token)
+				conn := openStreams(t, c.trust, strings.TrimPrefix(c.url(node), "https://"), streams, attack.window, attack.method == "GET", headers...)
 				defer conn.Close()
 			}
 			// Each stream that is kept has a goroutine. They would all last 30 s or more.

@@ -41,6 +41,8 @@ type call struct {
 	method   string
 	metadata metadata.MD
 
+	headerBytes int // of the request, about
+
 	stream    grpc.ServerStream
 	transport transportStream
 	body      body
@@ -111,8 +113,9 @@ func (c *call) request() (*http.Request, error) {
 	}
 	header := make(http.Header, len(c.metadata)+1)
 	for name, values := range c.metadata {
-		if strings.HasSuffix(name, binarySuffix) { // grpc-go has decoded these
-			for i, value := range values {
+		for i, value := range values {
+			c.headerBytes += fieldOverhead + len(name) + len(value)
+			if strings.HasSuffix(name, binarySuffix) { // grpc-go has decoded these
 				values[i] = base64.RawStdEncoding.EncodeToString([]byte(value))
 			}
 		}

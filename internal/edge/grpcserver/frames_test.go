@@ -264,3 +264,31 @@ func FuzzBody(f *testing.F) {
 		}
 	})
 }
+
+func TestACallThatKeepsMoreThanItsAnswerFlushesAllOfIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		cookie       int
+		ended, waits bool
+	}{"a small request": {0, true, false}, "an unread request": {0, false, true}, "large headers": {8000, true, true}} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.mux.HandleFunc("/t/Answer", func(w http.ResponseWriter, req *http.Request) {
+				req.Body.Read(make([]byte, 1))
+				req.Body.Close()
+				w.Header().Set("Content-Type", "application/grpc")
+				w.Write(make([]byte, 5))
+				w.(http.Flusher).Flush()
+			})
+			c := r.raw(http2.Setting{ID: http2.SettingInitialWindowSize})
+			go io.Copy(io.Discard, c.conn)
+			c.call(1, "/t/Answer", "cookie", strings.Repeat("x", test.cookie))
+			if test.ended {
+				c.WriteData(1, true, nil)
+			} else {
+				c.WriteData(1, false, make([]byte, 1000))
+			}
+			if synctest.Wait(); (r.running.Load() == 1) != test.waits {
+				t.Errorf("%s: %d handlers are waiting", name, r.running.Load())
+			}
+		})
+	}
+}

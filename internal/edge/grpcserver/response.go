@@ -82,9 +82,12 @@ func (c *call) Write(p []byte) (int, error) {
 // Flush implements http.Flusher.
 func (c *call) Flush() { c.FlushError() }
 
-// FlushError sends the headers, unless the call has ended without a message. Messages need no flush.
+// FlushError sends the headers, unless the call has ended without a message. Messages leave without a flush,
+// which waits for them only if the call may be about to end, and would keep much.
 func (c *call) FlushError() error {
-	if c.begun || c.isForeign() || c.trailer(statusHeader) != "" {
+	if c.begun && c.keepsMuch() {
+		return c.awaitRoom(true)
+	} else if c.begun || c.isForeign() || c.trailer(statusHeader) != "" {
 		return c.ctx.Err()
 	}
 	return c.begin()

@@ -1,7 +1,9 @@
 package grpcserver
 
 import (
+	"context"
 	"errors"
+	"io"
 	"math/bits"
 	"sync"
 
@@ -26,6 +28,7 @@ type unsentBytes struct {
 type unsentOfCall struct {
 	bytes     int
 	forgotten bool
+	strict    bool          // it waits for all that it has written
 	room      chan struct{} // closed when a write that is waiting may go on
 }
 
@@ -43,14 +46,14 @@ func (u *unsentBytes) add(c *call, bytes int) {
 }
 
 func (u *unsentBytes) hasRoom(c *call) bool {
-	return c.unsent.bytes == 0 || c.unsent.bytes <= maxUnsentOfCall && u.bytes <= maxUnsentOfConn
+	return c.unsent.bytes == 0 || !c.unsent.strict && c.unsent.bytes <= maxUnsentOfCall && u.bytes <= maxUnsentOfConn
 }
 
 // awaitRoom returns nil if a call's write need not wait.
-func (u *unsentBytes) awaitRoom(c *call) <-chan struct{} {
+func (u *unsentBytes) awaitRoom(c *call, strict bool) <-chan struct{} {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !u.hasRoom(c) {
+	if c.unsent.strict = strict; !u.hasRoom(c) {
 		c.unsent.room = make(chan struct{})
 	}
 	return c.unsent.room
@@ -77,7 +80,17 @@ func (c *call) send(message *[]byte) error {
 	if err := c.stream.SendMsg(mem.NewBuffer(message, (*sentBuffers)(c))); err != nil {
 		return err
 	}
-	if room := c.conn.unsent.awaitRoom(c); room != nil {
+	return c.awaitRoom(false)
+}
+
+// keepsMuch reports whether a call that ended now would leave more in memory than its messages, until the client took those.
+func (c *call) keepsMuch() bool {
+	stopped := context.Cause(c.body.ctx)
+	return stopped != nil && stopped != io.EOF || c.headerBytes > leastBuffer
+}
+
+func (c *call) awaitRoom(strict bool) error {
+	if room := c.conn.unsent.awaitRoom(c, strict); room != nil {
 		select {
 		case <-room:
 		case <-c.ctx.Done():

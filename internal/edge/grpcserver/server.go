@@ -24,6 +24,7 @@ const Window = 1 << 20
 const (
 	defaultMaxStreams = 250 // as in net/http
 	writeBufferBytes  = 64 << 10
+	fieldOverhead     = 32 // what HTTP/2 counts for a header beside its text
 	// lingerTime is how long a client has to take the last bytes of a connection or a call that the server has ended.
 	lingerTime = time.Second
 )
@@ -81,7 +82,7 @@ func (s *server) newGRPC() *grpc.Server {
 }
 
 func (s *server) maxHeaderBytes() uint32 {
-	const usualOverhead = 10 * 32 // HTTP/2 counts 32 bytes more for each field, and net/http allows for ten
+	const usualOverhead = 10 * fieldOverhead // as net/http allows
 	return uint32(cmp.Or(s.outer.MaxHeaderBytes, http.DefaultMaxHeaderBytes) + usualOverhead)
 }
 

@@ -131,8 +131,9 @@ type chargedBody struct {
 func (b *chargedBody) Read(p []byte) (int, error) {
 	b.held.expect(0)
 	n, err := b.ReadCloser.Read(p)
-	if err != nil {
-		b.Close() // a read that has timed out leaves the rest
+	if err == io.EOF || err != nil && !b.held.ownWindow {
+		b.ReadCloser.Close() // a read that has timed out leaves the rest
+		b.held.endBody()
 	} else if refused := b.held.expect(b.held.body); refused != nil {
 		b.reset(refused)
 		b.Close()
@@ -141,7 +142,10 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Close has net/http drop the rest. grpc-go keeps that until the call has ended.
 func (b *chargedBody) Close() error {
-	defer b.held.endBody()
+	if !b.held.ownWindow {
+		defer b.held.endBody()
+	}
 	return b.ReadCloser.Close()
 }
