@@ -42,6 +42,11 @@ func TestAMirrorIsNotReadByOffsetBesideItsTopic(t *testing.T) {
 	unrelated.produce(0, 3)
 	unrelated.readBy(3, unrelated.source())
 
+	export := fileWith(t, "export.ndjson", string(records[0].Value)+"\n")
+	fails(t, "--distinct-from offsets", "send", export, "--dir", k.cluster.dir)
+	k.cluster.run("send", fileWith(t, "other.ndjson", string(unrelated.records(0, 1)[0].Value)+"\n"), "--distinct-from", "offsets")
+	unrelated.counted(4)
+
 	// The earlier topic needs no statement, in either region.
 	first.stop()
 	k.produce(0, 1)

@@ -41,6 +41,11 @@ func TestAFileThatHasChangedCountsNothingTwice(t *testing.T) {
 	c.run("send", padded, "--trailing-separators")
 	counts(5)
 
+	stale := fileWith(t, "stale.csv", fmt.Sprintf("at,cell,id\n%d,%s,1\n", now-2*time.Hour.Milliseconds(), cells[0]))
+	for _, mapping := range []string{copiedMapping, copiedMapping + "identity: {name: stale, id: id}"} { // a run that can store nothing bars no other way
+		c.run("send", stale, "--mapping", fileWith(t, "m.yaml", mapping), "--dead-letters", os.DevNull)
+	}
+
 	alike := fileWith(t, "alike.csv", rides(5, 6))
 	c.run("send", alike, "--allow-repeats")
 	c.run("send", alike)

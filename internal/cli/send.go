@@ -55,6 +55,12 @@ func newSendCommand() *cobra.Command {
 	flags.TimeVar(&load.Start, "start", time.Time{}, []string{time.RFC3339}, "with --replay: when the trace begins, in RFC 3339 (default: now)")
 	flags.BoolVar(&load.Replay, "replay", false, "shift the events' times so that the trace begins now, and send each when it is due")
 	flags.BoolVar(&load.AllowRepeats, "allow-repeats", false, "send the file though another has had some of its records, which then count again")
+	flags.Func("distinct-from", "give `offsets` to state that the file copies no Kafka topic that is read by offset; any records that it does copy count twice", func(name string) error {
+		if load.CopiesNoTopic = name == "offsets"; !load.CopiesNoTopic {
+			return errors.New(`a file takes only "offsets"`)
+		}
+		return nil
+	})
 	flags.BoolVar(&load.WithoutTwin, "without-other-region", false, "begin any file though the other region is out of reach; that must get its records only from the same file, mapping and program")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -7,6 +7,7 @@
 **Cause.** A claim without batches looks like that of a run which is about to send, and can't be taken back. To pass over it would let two runs at once count a file twice. The refusal says to give another `--source`.
 
 **Considered, and not tried.** A run could claim that it stored nothing. But runs in one way share their claims, so that would also free a file which another is sending, and a run that is killed could say nothing.
-Making no claim for a file that is wholly too old would mend only that case, and would have `send` write dead letters that the cluster never gave.
+
+**Mended in part.** A file that is wholly too old now makes no claim. Its events are still sent, so the dead letters are the cluster's own. What is left is a run that is killed, loses to a rival, or has only events that are too new.
 
 **Test.** `TestARunThatStoredNothingBarsNoOtherWay` in internal/connector/trace.

@@ -27,7 +27,7 @@ const (
 	giveWayFor = 10 * time.Second
 )
 
-var registeredSchemes = stored.Set{Source: registrySource}
+var registeredSchemes = stored.Schemes
 
 // registration is a session's state in the registry.
 type registration struct {

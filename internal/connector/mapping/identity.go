@@ -150,17 +150,27 @@ func (id *Identity) spelt(record Record, buffer []byte, spell func(*Value, strin
 
 // ErrOtherSpelling marks a sound record whose identity needs the user's choice.
 var ErrOtherSpelling = errors.New("is a number that a copy of the record could spell otherwise, and then count again: " +
-	"write it with no exponent and no zeros at the end of its fraction, or if every copy spells it so, give the identity as_written: true")
+	"write it with no exponent and no needless sign or zero, or if every copy spells it so, give the identity as_written: true")
 
-// hasPlainerSpelling reports whether text is a number such as 7.50, 7.000, .5 or 5e-01. To respell
+// hasPlainerSpelling reports whether text is a number such as 7.50, 7.000, .5, 5e-01, +7, 07.5 or -0. To respell
 // it would rename the events that are stored under it, and they would count again.
 func hasPlainerSpelling(text string) bool {
+	if unsigned, plus := strings.CutPrefix(text, "+"); plus {
+		_, isNumber := parseDecimal(unsigned)
+		return isNumber && !isPhoneNumber(unsigned)
+	}
 	unsigned := strings.TrimPrefix(text, "-")
 	if !strings.ContainsAny(unsigned, ".+-") {
-		return false // 12e345 may be hex
+		return text == "-0" // 12e345 may be hex, and 007 is a code
 	}
 	_, isNumber := parseDecimal(unsigned)
-	return isNumber && (strings.ContainsAny(unsigned, "eE") || unsigned[0] == '.' || strings.TrimRight(unsigned, "0.") != unsigned)
+	padded := unsigned[0] == '0' && countDigits(unsigned) > 1
+	return isNumber && (padded || strings.ContainsAny(unsigned, "eE") || unsigned[0] == '.' || strings.TrimRight(unsigned, "0.") != unsigned)
+}
+
+// isPhoneNumber is for what follows a plus sign. E.164 numbers have 7 to 15 digits.
+func isPhoneNumber(digits string) bool {
+	return countDigits(digits) == len(digits) && len(digits) >= 7 && len(digits) <= 15
 }
 
 const uuidBytes = 36

@@ -16,10 +16,11 @@ func nameUnder(identity string, id Value) (string, error) {
 
 func TestANumberNeverHasTwoNames(t *testing.T) {
 	for plain, others := range map[string][]string{
-		"7":                {"7.", "7.0", "7.00", "7.000", "7.0000", "7e+0", "70e-1", "0.7E1"},
+		"7":                {"7.", "7.0", "7.00", "7.000", "7.0000", "7e+0", "70e-1", "0.7E1", "+7", "+7.0", "07.0"},
+		"0":                {"0.0", "-0", "-0.0", "-0.000", "+0", "00.0"},
 		"-7":               {"-7.0", "-7.000"},
-		"7.5":              {"7.50", "7.500", "75e-1", "7.5e0"},
-		"0.5":              {".5", "0.50", "5e-01"},
+		"7.5":              {"7.50", "7.500", "75e-1", "7.5e0", "07.5", "+7.5"},
+		"0.5":              {".5", "0.50", "5e-01", "00.5"},
 		"9007199254740993": {"9007199254740993.0", "9007199254740993.00"},
 	} {
 		for _, text := range append(others, plain) {
@@ -32,12 +33,12 @@ func TestANumberNeverHasTwoNames(t *testing.T) {
 
 // These are the names under which version 5 stored such records.
 func TestNoStoredNumberIsRenamed(t *testing.T) {
-	for text, want := range map[string]string{"7.000": "r/7.000", "7.50": "r/7.50", "7.00": "r/7", "5e-01": "r/5e-01"} {
+	for text, want := range map[string]string{"7.000": "r/7.000", "7.50": "r/7.50", "7.00": "r/7", "5e-01": "r/5e-01", "+7": "r/+7", "07.5": "r/07.5", "-0.0": "r/-0"} {
 		if name, err := nameUnder("{name: r, id: id, as_written: true}", Text(text)); err != nil || name != want {
 			t.Errorf("%s is named %s: %v", text, name, err)
 		}
 	}
-	for _, text := range []string{"100", "007", "12e340", "10.0.0.10", "trip-1.50", "2027-01-30"} {
+	for _, text := range []string{"100", "007", "+14155550123", "+x", "01.02.2027", "12e340", "10.0.0.10", "trip-1.50", "2027-01-30"} {
 		if name, err := nameUnder("{name: r, id: id}", Text(text)); err != nil || name != "r/"+text {
 			t.Errorf("%s is named %s: %v", text, name, err)
 		}

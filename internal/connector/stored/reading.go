@@ -28,6 +28,12 @@ const KafkaPrefix = "kafka/"
 // RegistrySource has the claims that hold under every --source-prefix.
 const RegistrySource = KafkaPrefix + "identities"
 
+// Schemes lists the ways in which Kafka sources name records.
+var Schemes = Set{Source: RegistrySource}
+
+// ByOffsets is the member of Schemes for every topic that is read by offset.
+const ByOffsets = "offsets#offsets"
+
 // AnnouncedBits is how many bits of its scheme's hash a Kafka source of version 4 announces, each by a claim.
 const AnnouncedBits = 24
 

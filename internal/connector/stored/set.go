@@ -46,6 +46,12 @@ func (s Set) Member(text string) (claims []Claim) {
 	return claims
 }
 
+// Has reports whether a text is a member.
+func (s Set) Has(ctx context.Context, cluster Reservations, text string) (bool, error) {
+	claims := s.Member(text)
+	return claims[len(claims)-1].Made(ctx, cluster)
+}
+
 // List returns at least the texts that are members throughout the call, shortest first.
 func (s Set) List(ctx context.Context, cluster Reservations) (members []string, _ error) {
 	for level := []prefix{{}}; len(level) > 0; {

@@ -156,20 +156,21 @@ func (l Load) text(file *io.SectionReader, digest io.Writer) (io.Reader, error) 
 // The records' own identities, if the mapping names those, take the place of the file's, except in a replay.
 // A file that an earlier release has begun keeps that one's numbering: see chooseNumbering.
 type Load struct {
-	Source       string // if empty, a digest of the file, the resolution, Start and Speed
-	Whole        bool   // the last line needs no newline, even with a Source: see IsWhole
-	BeingWritten bool   // another program may yet add to the file
-	Mapping      *mapping.Mapping
-	DeadLetters  io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
-	Grid         event.Grid
-	Replay       bool
-	Start        time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
-	Speed        float64   // and the others follow this many times faster than they did
-	StartGiven   bool      // by the user, so another run may have had the same Start
-	WithoutTwin  bool      // the user says that the other region gets the file in no other way, and its records in no other file
-	AllowRepeats bool      // the user says that records which another file had are separate events
-	Progress     func(stored int)
-	Dial         func(context.Context, event.Region) (*client.Client, error) // for a client that keeps to one region; it may be nil
+	Source        string // if empty, a digest of the file, the resolution, Start and Speed
+	Whole         bool   // the last line needs no newline, even with a Source: see IsWhole
+	BeingWritten  bool   // another program may yet add to the file
+	Mapping       *mapping.Mapping
+	DeadLetters   io.Writer // if set, it takes each Misfit as a line of JSON, and the rest are sent
+	Grid          event.Grid
+	Replay        bool
+	Start         time.Time // only of a replay, and Check doesn't need it: the trace's beginning is moved to this time
+	Speed         float64   // and the others follow this many times faster than they did
+	StartGiven    bool      // by the user, so another run may have had the same Start
+	WithoutTwin   bool      // the user says that the other region gets the file in no other way, and its records in no other file
+	AllowRepeats  bool      // the user says that records which another file had are separate events
+	CopiesNoTopic bool      // the user says that no topic which is read by offset has its records
+	Progress      func(stored int)
+	Dial          func(context.Context, event.Region) (*client.Client, error) // for a client that keeps to one region; it may be nil
 
 	// KeepNames sets these, if version 4 may read the file otherwise.
 	kept         bool // it keeps that reading

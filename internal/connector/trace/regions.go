@@ -2,6 +2,7 @@ package trace
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/twinsurge/twinsurge/client"
@@ -25,17 +26,38 @@ func (l Load) unlessRepeated(ctx context.Context, c *client.Client, source strin
 		return err
 	}
 	r := l.newRepeats(cluster, source, survey, now-event.Millis(maxAge.Milliseconds())-arrivalPeriod)
-	if cleared, err := r.clearance().Made(ctx, c); err != nil {
+	if len(r.spots) == 0 && survey.Events > 0 { // the cluster will refuse every event as too old, so the file can yet be sent in any way
+		return nil
+	} else if cleared, err := r.clearance().Made(ctx, c); err != nil {
 		return err
-	} else if cleared || len(r.spots) == 0 {
+	} else if cleared || survey.Events == 0 {
 		return agree()
 	}
 	if err := r.look(ctx); err != nil {
+		return err
+	} else if err := l.checkNoTopics(ctx, c, source); err != nil {
 		return err
 	} else if err := agree(); err != nil {
 		return err
 	}
 	return r.claim(ctx)
+}
+
+var errMayCopyTopic = errors.New("this cluster reads a Kafka topic by offset, and can't tell whether the file copies its records, which would count twice: " +
+	"if it copies none, state that with --distinct-from offsets; otherwise send only what the topic lacks, or give both a --mapping with an identity")
+
+// checkNoTopics asks for the statement that a second topic needs too. See journal/repeated-records.md.
+func (l Load) checkNoTopics(ctx context.Context, c *client.Client, source string) error {
+	if l.CopiesNoTopic || l.AllowRepeats || l.Replay || !l.namedByDigest(source) {
+		return nil
+	}
+	found, err := stored.Schemes.Has(ctx, c, stored.ByOffsets)
+	if found {
+		return errMayCopyTopic
+	} else if client.ReasonOf(err) == client.Forbidden { // the token is not one for topics
+		return nil
+	}
+	return err
 }
 
 // liveRegions is regions on a real cluster.
