@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -29,6 +30,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
+	"github.com/twinsurge/twinsurge/internal/route"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -93,6 +95,7 @@ func (e *Edge) openPort() {
 		Life: e.stopping, Logger: e.Logger, Metrics: metrics,
 		Admission: admission.New(runtime.GOMAXPROCS(0), requestBytes), Memory: func() int64 { return limit },
 		Credentials: e.Credentials, Exposed: e.Exposed, IsNode: e.nodes.isNode,
+		Singles: e.serveSingles, ReadGap: func() time.Duration { return route.ReadGap(len(e.nodes.table.Load().members)) },
 		Ready: e.nodes.ready, Placed: func() error { return nil }, Subscribers: func() int64 { return 0 }})
 
 	methods := apiv1.File_twinsurge_v1_surge_proto.Services().ByName("Surge").Methods()

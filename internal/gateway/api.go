@@ -25,6 +25,7 @@ var (
 func (g *Gateway) openPort() {
 	p := transport.New(transport.Config{Cluster: g.ClusterName, Region: g.Region, Node: g.Node, Grid: g.grid, Life: g.life, Logger: g.Logger, Audit: g.Audit, Metrics: g.Metrics,
 		Admission: g.Admission, Memory: g.Memory, Credentials: g.Credentials, Advertise: g.Advertise, PeerAddr: g.PeerAddr, Exposed: g.Exposed,
+		Singles: g.serveSingles, ReadGap: g.readGap,
 		Ready: g.Ready, Placed: g.placed, Starting: g.Starting, IsNode: g.peers.IsNode, Subscribers: g.watches.Subscribers})
 
 	transport.Serve(p, adminMethods.ByName("GetStatus"), security.Read, admission.Control, plain(g.Admin.GetStatus))

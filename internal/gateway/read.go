@@ -42,11 +42,17 @@ func (g *Gateway) getCell(ctx context.Context, req *apiv1.GetCellRequest) (*apiv
 	if refused != nil {
 		return nil, refused
 	}
-	cells, err := g.answerCells(ctx, []event.Cell{cell}, req.WindowEndMs, req.MinWatermarkMs)
-	if err != nil {
-		return nil, err
+	search := func() (*apiv1.Cell, error) {
+		cells, err := g.answerCells(ctx, []event.Cell{cell}, req.WindowEndMs, req.MinWatermarkMs)
+		if err != nil {
+			return nil, err
+		}
+		return cells[0], nil
 	}
-	return cells[0], nil
+	if req.WindowEndMs != 0 || req.MinWatermarkMs != 0 || g.State.Runs(g.Cluster.RangeOf(cell)) {
+		return search()
+	}
+	return transport.Gather(ctx, transport.Single{Location: req.Cell, Product: req.Product}, search)
 }
 
 func (g *Gateway) readCells(ctx context.Context, req *apiv1.ReadCellsRequest) (*apiv1.ReadCellsResponse, error) {
@@ -87,17 +93,21 @@ func (g *Gateway) answerCells(ctx context.Context, cells []event.Cell, endMs, mi
 		return nil, errAgedInQueue
 	}
 	messages, answers := cellMessages.Borrow(ctx, len(cells)), make([]*apiv1.Cell, len(cells))
-	signals := g.grid().Signals
 	for i, r := range readings {
-		answers[i] = messages[i].fill(cells[i], end, r, now)
-		if answers[i].Product = g.productOf(cells[i]); g.Cluster.PingLife > 0 {
-			answers[i].FreeDrivers = &r.FreeDrivers
-		}
-		if err := fillSignals(answers[i], r.Signals, signals); err != nil {
+		if answers[i], err = g.cellAnswer(&messages[i], cells[i], end, r, now); err != nil {
 			return nil, err
 		}
 	}
 	return answers, nil
+}
+
+// cellAnswer fills m with a reading, to which it may refer.
+func (g *Gateway) cellAnswer(m *cellMessage, cell event.Cell, end event.Second, r *replica.Reading, now event.Millis) (*apiv1.Cell, error) {
+	answer := m.fill(cell, end, r, now)
+	if answer.Product = g.productOf(cell); g.Cluster.PingLife > 0 {
+		answer.FreeDrivers = &r.FreeDrivers
+	}
+	return answer, fillSignals(answer, r.Signals, g.grid().Signals)
 }
 
 func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
@@ -156,8 +166,7 @@ func (g *Gateway) reachesTwin(id event.Range) bool {
 func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
 	start, now := time.Now(), g.Clock.Now()
 	good := func(r *replica.Reading) bool {
-		// The twin's watermark says nothing about the replica: in a cut it is old everywhere.
-		return r.Watermarks.Least() >= minWatermark && now-r.Watermarks[region] < timing.Stale
+		return r.Watermarks.Least() >= minWatermark && current(r, region, now)
 	}
 	live := end >= now.Second() // and so in memory
 	if (len(cells) <= transport.FewCells || routed(ctx)) && live && region == g.Region {

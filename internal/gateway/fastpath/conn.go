@@ -68,6 +68,7 @@ type conn struct {
 	address    admission.Client
 
 	readBy, writeBy deadline
+	repeats         int // requests in a row that the loop could have taken
 
 	idle     atomic.Bool // between requests
 	watch    *time.Timer // its function alone uses in, from when it fires until it signals watched
@@ -109,14 +110,19 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 		c.watched <- struct{}{}
 	})
 	c.watch.Stop()
-	defer context.AfterFunc(c.server.closing, func() { c.socket.Close() })()
+	defer context.AfterFunc(c.server.closing, func() { admission.HangUp(c.socket.Conn) })()
 	defer context.AfterFunc(c.server.draining, func() {
 		if c.idle.Swap(false) {
 			c.socket.Close()
 		}
 	})()
 	for refused := c.shedParsed(r); handler != nil; refused = false {
-		if !refused && !c.answer(r.WithContext(ctx), handler) || !c.awaitRequest() {
+		if !refused {
+			if r = r.WithContext(ctx); !c.answer(r, handler) || !c.lendIfBusy(r) {
+				return false
+			}
+		}
+		if !c.awaitRequest() {
 			return false
 		}
 		for c.shed() {
@@ -150,6 +156,23 @@ func (c *conn) answer(r *http.Request, handler http.Handler) bool {
 	return c.response.finish() && c.bodyLeft == 0
 }
 
+// lendIfBusy lets the loop serve the requests that follow one which has been answered. It reports whether the connection can take another.
+func (c *conn) lendIfBusy(answered *http.Request) bool {
+	l := c.server.loop
+	if c.response.status != http.StatusOK {
+		c.repeats = 0
+	}
+	if l == nil || c.repeats < lendAfter || !l.batcher.Crowded() || len(c.socket.unread) > 0 {
+		return true
+	}
+	caller := l.batcher.Caller(answered)
+	if caller == nil || !c.watch.Stop() {
+		return true
+	}
+	c.watching, c.repeats = false, 0
+	return l.lend(c, caller)
+}
+
 func (c *conn) watchAfterBody() {
 	if c.watching = c.bodyLeft == 0; c.watching {
 		c.watch.Reset(watchAfter)
@@ -177,6 +200,11 @@ func (c *conn) awaitRequest() bool {
 // readHead takes a request's head if all of that has come, and the request is for the fast path. Otherwise it takes nothing.
 func (c *conn) readHead() (*http.Request, http.Handler) {
 	head := c.peekHead()
+	if _, repeated := c.heads.repeated(head); repeated && len(head) == c.in.Buffered() {
+		c.repeats++
+	} else {
+		c.repeats = 0
+	}
 	r := c.heads.parse(head)
 	if r == nil {
 		return nil, nil

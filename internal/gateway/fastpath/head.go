@@ -96,3 +96,43 @@ func wellFormed(r *http.Request) bool {
 	}
 	return r.URL.Host == "" && r.Host != "" && httpguts.ValidHostHeader(r.Host)
 }
+
+// repeated returns the target of a whole GET request that has the header of the last one, apart from the values of tracing headers.
+func (h *heads) repeated(head []byte) (target []byte, ok bool) {
+	rest, isGet := bytes.CutPrefix(head, []byte("GET /"))
+	end := bytes.IndexByte(rest, ' ')
+	if !isGet || end < 0 || h.last == nil || h.last.Method != http.MethodGet || len(h.after) > 0 {
+		return nil, false
+	}
+	target = head[len("GET ") : len("GET /")+end]
+	return target, !slices.ContainsFunc(target, func(c byte) bool { return c <= ' ' || c > '~' }) && sameButForTracing(rest[end+1:], h.before)
+}
+
+func sameButForTracing(a, b []byte) bool {
+	for !bytes.Equal(a, b) {
+		lineA, restA, wholeA := bytes.Cut(a, []byte("\r\n"))
+		lineB, restB, wholeB := bytes.Cut(b, []byte("\r\n"))
+		if !wholeA || !wholeB {
+			return false
+		}
+		if !bytes.Equal(lineA, lineB) {
+			nameA, valueA, okA := bytes.Cut(lineA, []byte(":"))
+			nameB, valueB, okB := bytes.Cut(lineB, []byte(":"))
+			if !okA || !okB || !bytes.Equal(nameA, nameB) || !isTracing(nameA) ||
+				!httpguts.ValidHeaderFieldValue(string(valueA)) || !httpguts.ValidHeaderFieldValue(string(valueB)) {
+				return false
+			}
+		}
+		a, b = restA, restB
+	}
+	return true
+}
+
+// tracingHeaders begin the names of headers that change with each request, and that no handler reads.
+var tracingHeaders = []string{"x-", "traceparent", "tracestate", "baggage", "b3", "uber-trace-id", "sentry-trace"}
+
+func isTracing(name []byte) bool {
+	return slices.ContainsFunc(tracingHeaders, func(prefix string) bool {
+		return len(name) >= len(prefix) && bytes.EqualFold(name[:len(prefix)], []byte(prefix))
+	})
+}

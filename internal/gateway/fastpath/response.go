@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +14,7 @@ type response struct {
 	header  http.Header
 	date    time.Time
 	begun   bool
+	status  int
 	written int
 }
 
@@ -30,10 +32,8 @@ func (w *response) WriteHeader(status int) {
 		return
 	}
 	w.begun = true
-	line := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
-	line = append(append(line, ' '), http.StatusText(status)...)
-	line = w.date.UTC().AppendFormat(append(line, "\r\nDate: "...), http.TimeFormat)
-	w.out.Write(append(line, "\r\n"...))
+	w.status = status
+	w.out.Write(appendStatus(w.out.AvailableBuffer(), status, w.date))
 	w.header.Write(w.out)
 	w.out.WriteString("\r\n")
 }
@@ -49,4 +49,23 @@ func (w *response) finish() bool {
 	w.WriteHeader(http.StatusOK)
 	announced, err := strconv.Atoi(w.header.Get("Content-Length"))
 	return w.out.Flush() == nil && err == nil && announced == w.written
+}
+
+// dateLine is the Date header of one second.
+type dateLine struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[dateLine]
+
+// appendStatus begins a response with its status line and its date.
+func appendStatus(out []byte, status int, now time.Time) []byte {
+	date := lastDate.Load()
+	if date == nil || date.second != now.Unix() {
+		date = &dateLine{now.Unix(), "\r\nDate: " + now.UTC().Format(http.TimeFormat) + "\r\n"}
+		lastDate.Store(date)
+	}
+	out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(status), 10)
+	return append(append(append(out, ' '), http.StatusText(status)...), date.text...)
 }

@@ -23,6 +23,7 @@ type Server struct {
 	*http.Server
 	route     Router
 	shedder   Shedder
+	loop      *loop // nil without a Batcher
 	connState func(net.Conn, http.ConnState)
 
 	draining, closing context.Context // they end at Shutdown or Close, and at Close
@@ -48,6 +49,9 @@ func New(server *http.Server, route Router, shedder Shedder) *Server {
 	})
 	return s
 }
+
+// Batch has b answer the GET requests that crowd in. Call it before the server starts.
+func (s *Server) Batch(b Batcher) { s.loop = &loop{batcher: b, draining: s.draining} }
 
 // maxBodyBytes is as much as net/http reads of an unwanted body. A larger request would gain nothing here.
 const maxBodyBytes = 256 << 10

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"connectrpc.com/grpchealth"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -52,6 +53,9 @@ type Config struct {
 	Placed func() error
 	// Starting reports whether reads should leave the node to load its first ranges. It may be nil.
 	Starting func() bool
+	// Singles answers a batch of single reads without waiting, and may keep the slice. ReadGap is the time between batches. Both may be nil.
+	Singles func([]Single)
+	ReadGap func() time.Duration
 	// Subscribers counts the streams of multipliers, for the metrics.
 	Subscribers func() int64
 }
@@ -70,6 +74,7 @@ type Port struct {
 	framed    map[protoreflect.MethodDescriptor]framedHandler
 	handler   http.Handler
 	edgeKey   string
+	singles   *singles
 	changes   changeRoutes
 
 	takesOneMessage map[string]bool // by a gRPC method's path
@@ -85,6 +90,7 @@ func New(c Config) *Port {
 	p.takesOneMessage = map[string]bool{"/" + grpchealth.HealthV1ServiceName + "/Check": true}
 	p.holdings = p.newHoldings()
 	p.meters = p.newMeters()
+	p.singles = p.newSingles()
 	p.rest = runtime.NewServeMux(runtime.WithDisablePathLengthFallback(),
 		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
 			writeError(w, status, noSuchCall(r))

@@ -54,6 +54,9 @@ func (p *Port) server(handler http.Handler, accepted func(context.Context, net.C
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: SlowClientLimit,
 			SendPingTimeout: longestQuiet, PingTimeout: IdleClientLimit},
 	}, p.fastRoutes(), p.newShedder())
+	if p.Singles != nil {
+		server.Batch(p.singles)
+	}
 	grpcserver.Attach(server.Server)
 	return server
 }

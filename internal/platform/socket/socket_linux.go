@@ -23,6 +23,11 @@ type conn struct {
 
 	in, out direction
 	ahead   *bufio.Reader // guarded by in
+
+	// handover orders Close and the Meter with a Loan's changes of TCPConn, raw and loan.
+	handover sync.Mutex
+	loan     *Loan
+	closed   bool
 }
 
 // direction keeps the state of a read or a write, which a closure would allocate for each.
@@ -48,8 +53,8 @@ type unbuffered struct{ *conn }
 func Wrap(c net.Conn, meter *Meter) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			meter.add(raw)
 			wrapped := &conn{TCPConn: tcp, raw: raw, meter: meter}
+			meter.add(metered{conn: wrapped})
 			wrapped.ahead = bufio.NewReaderSize(unbuffered{wrapped}, readAheadBytes)
 			wrapped.in.attempt = wrapped.in.receive
 			wrapped.out.attempt = wrapped.out.send
@@ -69,7 +74,12 @@ func LimitUnsent(c net.Conn, bytes int) {
 }
 
 func (c *conn) Close() error {
-	c.meter.remove(c.raw)
+	c.meter.remove(metered{conn: c})
+	c.handover.Lock()
+	defer c.handover.Unlock()
+	if c.closed = true; c.loan != nil { // its Poller notices, and Return then closes it
+		return unix.Shutdown(c.loan.fd, unix.SHUT_RDWR)
+	}
 	return c.TCPConn.Close()
 }
 
@@ -83,6 +93,9 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{c}) }
 
 func (c unbuffered) Read(p []byte) (int, error) {
+	if c.loan != nil {
+		return c.loan.read(p)
+	}
 	if len(p) == 0 || len(p) > maxQuietBytes {
 		return c.TCPConn.Read(p)
 	}
@@ -96,6 +109,9 @@ func (c unbuffered) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
+	if c.loan != nil {
+		return c.loan.write(p)
+	}
 	if len(p) > maxQuietBytes {
 		return c.TCPConn.Write(p)
 	}

@@ -3,6 +3,7 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
@@ -38,3 +39,33 @@ func (*Triage) Take(Lane, bool) net.Conn { return nil }
 
 // Close does nothing.
 func (*Triage) Close() {}
+
+// Poller needs Linux.
+type Poller struct{}
+
+// NewPoller fails.
+func NewPoller() (*Poller, error) { return nil, errors.ErrUnsupported }
+
+// Close does nothing.
+func (*Poller) Close() {}
+
+// Ready finds nothing.
+func (*Poller) Ready(ids []int32) ([]int32, bool) { return ids, false }
+
+// Take returns nil.
+func (*Poller) Take(net.Conn, int32) *Loan { return nil }
+
+// Loan needs Linux.
+type Loan struct{}
+
+// Expect does nothing.
+func (*Loan) Expect() {}
+
+// Blocked reports false.
+func (*Loan) Blocked() bool { return false }
+
+// Return does nothing.
+func (*Loan) Return() error { return nil }
+
+// Flush does nothing.
+func (*Loan) Flush() error { return nil }
