@@ -11,7 +11,7 @@ import (
 func (c *Controller) AdmitAtOnce(f Flow) bool {
 	p := &c.reads
 	p.mu.Lock()
-	defer p.unlock()
+	defer p.mu.Unlock()
 	free := p.rate == 0 || p.credit > 0 && p.clients.Next() == nil
 	if free {
 		p.admit(f, requestCost)
