@@ -26,23 +26,34 @@ import (
 // maxShareCells bounds the reads that one goroutine answers, and so spreads a large batch over the cores.
 const maxShareCells = 128
 
-// share is the reads of a batch that are of one kind, and for one node.
-type share struct {
-	to         *forward.Peer
-	multiplier bool
-	cells      []event.Cell
-	done       []func(proto.Message, *refusal.Error)
+// asked is some reads of one kind.
+type asked struct {
+	cells []event.Cell
+	done  []func(proto.Message, *refusal.Error)
 }
 
-func (s *share) add(cell event.Cell, done func(proto.Message, *refusal.Error)) {
-	s.cells = append(s.cells, cell)
-	s.done = append(s.done, done)
+func (a *asked) add(cell event.Cell, done func(proto.Message, *refusal.Error)) {
+	if a.cells == nil {
+		const usualSize = 8
+		a.cells, a.done = slices.Grow(a.cells, usualSize), slices.Grow(a.done, usualSize)
+	}
+	a.cells = append(a.cells, cell)
+	a.done = append(a.done, done)
 }
 
-func (s *share) decline() {
-	for _, done := range s.done {
+func (a *asked) decline() {
+	for _, done := range a.done {
 		done(nil, nil)
 	}
+}
+
+// share is the reads of a batch that are for one node.
+type share struct {
+	*Gateway
+	to              *forward.Peer
+	windows, prices asked
+	known           *settings.Cluster // when the batch began
+	began           event.Millis
 }
 
 // readGap is the time between batches.
@@ -71,20 +82,21 @@ func (g *Gateway) serveSingles(batch []transport.Single) {
 			read.Done(nil, nil)
 			continue
 		}
-		at := slices.IndexFunc(shares, func(s *share) bool {
-			return s.to == to && s.multiplier == read.Multiplier && len(s.cells) < maxShareCells
-		})
+		at := slices.IndexFunc(shares, func(s *share) bool { return s.to == to && len(s.windows.cells)+len(s.prices.cells) < maxShareCells })
 		if at < 0 {
-			const usualSize = 8
-			at, shares = len(shares), append(shares, &share{to, read.Multiplier, make([]event.Cell, 0, usualSize), make([]func(proto.Message, *refusal.Error), 0, usualSize)})
+			at, shares = len(shares), append(shares, &share{Gateway: g, to: to, known: known, began: g.Clock.Now()})
 		}
-		shares[at].add(cell, read.Done)
+		if read.Multiplier {
+			shares[at].prices.add(cell, read.Done)
+		} else {
+			shares[at].windows.add(cell, read.Done)
+		}
 	}
 	for _, s := range shares {
-		if s.multiplier {
-			go g.sharePrices(s, known)
+		if s.to == g.peers.Self {
+			go s.askSelf()
 		} else {
-			go g.shareCells(s, known)
+			go s.askPeer()
 		}
 	}
 }
@@ -106,52 +118,59 @@ func (g *Gateway) firstChoice(cell event.Cell, multiplier bool) *forward.Peer {
 	return nodes[0]
 }
 
-// inTime declines a share whose call takes longer than a search would wait before it asked another node.
-// It reports whether the call was in time.
-func (s *share) inTime(limit time.Duration, call func()) bool {
-	var settled atomic.Bool
-	late := time.AfterFunc(limit, func() {
-		if !settled.Swap(true) {
-			s.to.Doubt()
-			s.decline()
-		}
-	})
-	call()
-	late.Stop()
-	return !settled.Swap(true)
+func (s *share) end() event.Second { return s.began.Second() + 1 }
+
+func (s *share) askSelf() {
+	readings := make([]forward.Reading, len(s.windows.cells))
+	for i, cell := range s.windows.cells {
+		readings[i].Refused = transport.RefusalOf(s.State.Read(cell, s.end(), &readings[i].Reading))
+	}
+	s.answerWindows(readings)
+	if len(s.prices.cells) > 0 {
+		s.settlePrices(s.quotesHere(context.Background(), s.prices.cells))
+	}
 }
 
-func (g *Gateway) shareCells(s *share, known *settings.Cluster) {
-	now := g.Clock.Now()
-	end := now.Second() + 1
-	var readings []forward.Reading
-	if s.to == g.peers.Self {
-		readings = make([]forward.Reading, len(s.cells))
-		for i, cell := range s.cells {
-			readings[i].Refused = transport.RefusalOf(g.State.Read(cell, end, &readings[i].Reading))
-		}
-	} else {
-		queries := make([]forward.Query, len(s.cells))
-		for i, cell := range s.cells {
-			queries[i] = forward.Query{Cell: cell, End: end}
-		}
-		if !s.inTime(readHedge, func() { readings, _ = s.to.Read("", queries, 0, timing.Silence) }) {
-			return
+func (s *share) askPeer() {
+	queries := make([]forward.Query, len(s.windows.cells))
+	for i, cell := range s.windows.cells {
+		queries[i] = forward.Query{Cell: cell, End: s.end()}
+	}
+	patience := readHedge // after which a search would ask another node
+	if s.Witnessed {
+		patience = wanHedge
+	}
+	var settled atomic.Bool
+	giveUp := func() {
+		if !settled.Swap(true) {
+			s.to.Doubt()
+			s.windows.decline()
+			s.prices.decline()
 		}
 	}
-	if readings == nil || g.Cluster.Current().Lost(known.LastDeclared()) {
-		s.decline()
-		return
+	late := time.AfterFunc(patience, giveUp)
+	readings, quotes, err := s.to.ReadAndQuote(queries, s.prices.cells)
+	if late.Stop(); err != nil {
+		giveUp()
+	} else if !settled.Swap(true) {
+		s.answerWindows(readings)
+		s.settlePrices(quotes)
 	}
-	messages, latest := make([]cellMessage, len(readings)), g.Latest()
-	for i := range readings {
+}
+
+// namesLost reports whether the cluster has lost a declaration that the batch may have gone by.
+func (s *share) namesLost() bool { return s.Cluster.Current().Lost(s.known.LastDeclared()) }
+
+func (s *share) answerWindows(readings []forward.Reading) {
+	messages, now, lost := make([]cellMessage, len(readings)), s.Latest(), s.namesLost()
+	for i, done := range s.windows.done {
 		r := &readings[i]
-		if r.Refused != nil || r.Lacking || !current(&r.Reading, g.Region, now) {
-			s.done[i](nil, nil)
-		} else if answer, err := g.cellAnswer(&messages[i], s.cells[i], end, &r.Reading, latest); err != nil {
-			s.done[i](nil, nil)
+		if lost || r.Refused != nil || r.Lacking || !current(&r.Reading, s.Region, s.began) {
+			done(nil, nil)
+		} else if answer, err := s.cellAnswer(&messages[i], s.windows.cells[i], s.end(), &r.Reading, now); err != nil {
+			done(nil, nil)
 		} else {
-			s.done[i](answer, nil)
+			done(answer, nil)
 		}
 	}
 }
@@ -161,61 +180,41 @@ func current(r *replica.Reading, region event.Region, now event.Millis) bool {
 	return now-r.Watermarks[region] < timing.Stale
 }
 
-func (g *Gateway) sharePrices(s *share, known *settings.Cluster) {
-	var quotes []forward.Quote
-	// A confirmation may take a trip to a witness.
-	limit := readHedge + 2*min(g.confirmTime(g.leaseShards(s.cells[:1])), wanHedge)
-	if g.Witnessed {
-		limit = max(limit, wanHedge)
-	}
-	if !s.inTime(limit, func() {
-		if s.to == g.peers.Self {
-			quotes = g.quotesHere(context.Background(), s.cells)
-		} else {
-			quotes, _ = s.to.Quote(s.cells)
-		}
-	}) {
-		return
-	}
-	if quotes == nil {
-		s.decline()
-		return
-	}
-	here, foreign := g.peers.Placement(g.Region), share{to: g.peers.Self}
-	g.answerPrices(s, quotes, known, func(i int) {
-		here.Learn(here.RangeOf(s.cells[i]), s.to, quotes[i].Refused)
+// settlePrices answers with this region's quotes, and asks the twin for the cells that those disown.
+func (s *share) settlePrices(quotes []forward.Quote) {
+	here, foreign := s.peers.Placement(s.Region), new(asked)
+	s.answerPrices(&s.prices, quotes, func(i int) {
+		cell := s.prices.cells[i]
+		here.Learn(here.RangeOf(cell), s.to, quotes[i].Refused)
 		if quotes[i].Refused.Reason == refusal.NotOwner {
-			foreign.add(s.cells[i], s.done[i])
+			foreign.add(cell, s.prices.done[i])
 		} else {
-			s.done[i](nil, nil)
+			s.prices.done[i](nil, nil)
 		}
 	})
-	if len(foreign.cells) > 0 {
-		g.shareForeignPrices(&foreign, known)
-	}
-}
-
-// shareForeignPrices asks the twin for the cells that this region has disowned.
-func (g *Gateway) shareForeignPrices(s *share, known *settings.Cluster) {
-	quotes, open := make([]forward.Quote, len(s.cells)), make([]int, len(s.cells))
-	for i, cell := range s.cells {
-		quotes[i].Cell, open[i] = cell, i
-	}
-	ctx, cancel := context.WithTimeout(g.life, 2*wanHedge)
-	defer cancel()
-	g.askRegion(ctx, g.Region.Twin(), quotes, open, false, wanHedge)
-	g.answerPrices(s, quotes, known, func(i int) { s.done[i](nil, nil) })
-}
-
-func (g *Gateway) answerPrices(s *share, quotes []forward.Quote, known *settings.Cluster, refused func(i int)) {
-	if g.Cluster.Current().Lost(known.LastDeclared()) {
-		s.decline()
+	if len(foreign.cells) == 0 {
 		return
 	}
-	messages, latest := make([]apiv1.Multiplier, len(quotes)), g.Latest()
+	quotes, open := make([]forward.Quote, len(foreign.cells)), make([]int, len(foreign.cells))
+	for i, cell := range foreign.cells {
+		quotes[i].Cell, open[i] = cell, i
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), wanHedge)
+	defer cancel()
+	s.askRegion(ctx, s.Region.Twin(), quotes, open, false, wanHedge)
+	s.answerPrices(foreign, quotes, func(i int) { foreign.done[i](nil, nil) })
+}
+
+// answerPrices leaves the refused reads to its caller.
+func (s *share) answerPrices(a *asked, quotes []forward.Quote, refused func(i int)) {
+	if s.namesLost() {
+		a.decline()
+		return
+	}
+	messages, now := make([]apiv1.Multiplier, len(quotes)), s.Latest()
 	for i := range quotes {
 		if quotes[i].Refused == nil {
-			s.done[i](g.present(&messages[i], &quotes[i], latest), nil)
+			a.done[i](s.present(&messages[i], &quotes[i], now), nil)
 		} else {
 			refused(i)
 		}

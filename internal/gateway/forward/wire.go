@@ -55,16 +55,43 @@ func EncodeReceipts(index int, receipts []Receipt) *relaypb.AppendResponse {
 
 // Read makes one call for readings.
 func (p *Peer) Read(client admission.Client, queries []Query, minWatermark event.Millis, limit time.Duration) ([]Reading, error) {
-	req := &relaypb.ReadRequest{Client: string(client), Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), MinWatermarkMs: int64(minWatermark),
-		DeclaredMs: p.Declared()}
-	for i, q := range queries {
-		req.Cells[i], req.Ends[i] = uint64(q.Cell), int64(q.End)
-	}
+	req := p.readRequest(queries)
+	req.Client, req.MinWatermarkMs = string(client), int64(minWatermark)
 	res, err := Call(p, limit, req, express.Prefer(p.express, express.RelayRead, p.Relay.Read))
 	if err != nil {
 		return nil, err
 	}
 	return decodeReadings(res, len(queries))
+}
+
+func (p *Peer) readRequest(queries []Query) *relaypb.ReadRequest {
+	req := &relaypb.ReadRequest{Cells: make([]uint64, len(queries)), Ends: make([]int64, len(queries)), DeclaredMs: p.Declared()}
+	for i, q := range queries {
+		req.Cells[i], req.Ends[i] = uint64(q.Cell), int64(q.End)
+	}
+	return req
+}
+
+// ReadAndQuote makes one call for both readings and quotes. The peer must be of this node's region.
+func (p *Peer) ReadAndQuote(queries []Query, cells []event.Cell) (readings []Reading, quotes []Quote, _ error) {
+	req := p.readRequest(queries)
+	req.QuotedCells = numbersOf(cells)
+	res, err := Call(p, timing.Silence, req, express.Prefer(p.express, express.RelayRead, p.Relay.Read))
+	if err == nil {
+		readings, err = decodeReadings(res, len(queries))
+	}
+	if err == nil && len(cells) > 0 {
+		quotes, err = p.takeQuotes(res.Quotes, len(cells))
+	}
+	return readings, quotes, err
+}
+
+func numbersOf(cells []event.Cell) []uint64 {
+	numbers := make([]uint64, len(cells))
+	for i, cell := range cells {
+		numbers[i] = uint64(cell)
+	}
+	return numbers
 }
 
 func decodeReadings(res *relaypb.ReadResponse, n int) ([]Reading, error) {
@@ -147,19 +174,23 @@ func countsOf(r *window.Reading) (all [countsPerReading]*uint64) {
 
 // Quote makes one call for quotes.
 func (p *Peer) Quote(cells []event.Cell) ([]Quote, error) {
-	req := &relaypb.QuoteRequest{Cells: make([]uint64, len(cells)), DeclaredMs: p.Declared()}
-	for i, cell := range cells {
-		req.Cells[i] = uint64(cell)
-	}
+	req := &relaypb.QuoteRequest{Cells: numbersOf(cells), DeclaredMs: p.Declared()}
 	res, err := Call(p, timing.Silence, req, express.Prefer(p.express, express.RelayQuote, p.Relay.Quote))
 	if err != nil {
 		return nil, err
+	}
+	return p.takeQuotes(res, len(cells))
+}
+
+func (p *Peer) takeQuotes(res *relaypb.Quotes, n int) ([]Quote, error) {
+	if res == nil {
+		return nil, ErrBadAnswer
 	}
 	if res.Overloaded {
 		p.overload.Note()
 	}
 	quotes, err := DecodeQuotes(res, p.Region)
-	if err != nil || len(quotes) != len(cells) {
+	if err != nil || len(quotes) != n {
 		return nil, ErrBadAnswer
 	}
 	return quotes, nil

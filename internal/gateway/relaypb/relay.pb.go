@@ -381,8 +381,10 @@ type ReadRequest struct {
 	// Waits a moment for the watermarks to get here.
 	MinWatermarkMs int64 `protobuf:"varint,3,opt,name=min_watermark_ms,json=minWatermarkMs,proto3" json:"min_watermark_ms,omitempty"`
 	// Who is reading: an admission.Client. Empty in a call that several share.
-	Client        string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
-	DeclaredMs    int64  `protobuf:"varint,5,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	Client     string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
+	DeclaredMs int64  `protobuf:"varint,5,opt,name=declared_ms,json=declaredMs,proto3" json:"declared_ms,omitempty"`
+	// Cells to quote as well, which saves a call of Quote. Only for a node of the same region, and from version 6.
+	QuotedCells   []uint64 `protobuf:"fixed64,6,rep,packed,name=quoted_cells,json=quotedCells,proto3" json:"quoted_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *ReadRequest) GetDeclaredMs() int64 {
 	return 0
 }
 
+func (x *ReadRequest) GetQuotedCells() []uint64 {
+	if x != nil {
+		return x.QuotedCells
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same count of varints for each cell. As messages, a reading would be
@@ -464,7 +473,9 @@ type ReadResponse struct {
 	// Those of all the readings.
 	Gaps []*v1.Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// By the cell's index: its window.SignalReadings, if it has any.
-	Signals       map[uint32][]byte `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Signals map[uint32][]byte `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If the request has quoted_cells.
+	Quotes        *Quotes `protobuf:"bytes,11,opt,name=quotes,proto3" json:"quotes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +541,13 @@ func (x *ReadResponse) GetGaps() []*v1.Gap {
 func (x *ReadResponse) GetSignals() map[uint32][]byte {
 	if x != nil {
 		return x.Signals
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetQuotes() *Quotes {
+	if x != nil {
+		return x.Quotes
 	}
 	return nil
 }
@@ -2480,21 +2498,23 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x04 \x01(\rR\n" +
 	"duplicates\x12,\n" +
-	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"\x9a\x01\n" +
+	"\x12duplicates_by_span\x18\x05 \x03(\rR\x10duplicatesBySpan\"\xbd\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12(\n" +
 	"\x10min_watermark_ms\x18\x03 \x01(\x03R\x0eminWatermarkMs\x12\x16\n" +
 	"\x06client\x18\x04 \x01(\tR\x06client\x12\x1f\n" +
 	"\vdeclared_ms\x18\x05 \x01(\x03R\n" +
-	"declaredMs\"\x8b\x03\n" +
+	"declaredMs\x12!\n" +
+	"\fquoted_cells\x18\x06 \x03(\x06R\vquotedCells\"\xbc\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x01(\fR\anumbers\x12G\n" +
 	"\brefusals\x18\x02 \x03(\v2+.twinsurge.relay.ReadResponse.RefusalsEntryR\brefusals\x12\x18\n" +
 	"\alacking\x18\x03 \x03(\rR\alacking\x12%\n" +
 	"\x04gaps\x18\x04 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12D\n" +
 	"\asignals\x18\n" +
-	" \x03(\v2*.twinsurge.relay.ReadResponse.SignalsEntryR\asignals\x1aU\n" +
+	" \x03(\v2*.twinsurge.relay.ReadResponse.SignalsEntryR\asignals\x12/\n" +
+	"\x06quotes\x18\v \x01(\v2\x17.twinsurge.relay.QuotesR\x06quotes\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\x1a:\n" +
@@ -2729,72 +2749,73 @@ var file_twinsurge_relay_relay_proto_depIdxs = []int32{
 	29, // 4: twinsurge.relay.ReadResponse.refusals:type_name -> twinsurge.relay.ReadResponse.RefusalsEntry
 	38, // 5: twinsurge.relay.ReadResponse.gaps:type_name -> twinsurge.v1.Gap
 	30, // 6: twinsurge.relay.ReadResponse.signals:type_name -> twinsurge.relay.ReadResponse.SignalsEntry
-	31, // 7: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
-	32, // 8: twinsurge.relay.Listings.listings:type_name -> twinsurge.relay.Listings.Listing
-	33, // 9: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
-	20, // 10: twinsurge.relay.SnapshotRequest.branches:type_name -> twinsurge.relay.Branch
-	34, // 11: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
-	35, // 12: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
-	20, // 13: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
-	39, // 14: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
-	37, // 15: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
-	20, // 16: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
-	40, // 17: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
-	41, // 18: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
-	42, // 19: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
-	0,  // 20: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
-	43, // 21: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
-	44, // 22: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
-	45, // 23: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
-	46, // 24: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
-	0,  // 25: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
-	47, // 26: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
-	26, // 27: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
-	0,  // 28: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
-	0,  // 29: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 30: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
-	0,  // 31: twinsurge.relay.Listings.Listing.refusal:type_name -> twinsurge.relay.Refusal
-	48, // 32: twinsurge.relay.Listings.Listing.watermarks:type_name -> twinsurge.v1.Watermarks
-	38, // 33: twinsurge.relay.Listings.Listing.gaps:type_name -> twinsurge.v1.Gap
-	0,  // 34: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
-	49, // 35: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
-	10, // 36: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
-	0,  // 37: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
-	39, // 38: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
-	49, // 39: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
-	0,  // 40: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
-	49, // 41: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
-	36, // 42: twinsurge.relay.ProgressResponse.Progress.warrant:type_name -> twinsurge.relay.ProgressResponse.Warrant
-	35, // 43: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
-	1,  // 44: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
-	3,  // 45: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
-	7,  // 46: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
-	11, // 47: twinsurge.relay.Relay.ListCells:input_type -> twinsurge.relay.ListCellsRequest
-	9,  // 48: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
-	13, // 49: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
-	15, // 50: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
-	17, // 51: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
-	19, // 52: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
-	50, // 53: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
-	22, // 54: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
-	24, // 55: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
-	2,  // 56: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
-	4,  // 57: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
-	8,  // 58: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
-	12, // 59: twinsurge.relay.Relay.ListCells:output_type -> twinsurge.relay.Listings
-	10, // 60: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
-	14, // 61: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
-	16, // 62: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
-	18, // 63: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
-	21, // 64: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
-	51, // 65: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
-	23, // 66: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
-	25, // 67: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
-	56, // [56:68] is the sub-list for method output_type
-	44, // [44:56] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	10, // 7: twinsurge.relay.ReadResponse.quotes:type_name -> twinsurge.relay.Quotes
+	31, // 8: twinsurge.relay.Quotes.refusals:type_name -> twinsurge.relay.Quotes.RefusalsEntry
+	32, // 9: twinsurge.relay.Listings.listings:type_name -> twinsurge.relay.Listings.Listing
+	33, // 10: twinsurge.relay.Surveys.surveys:type_name -> twinsurge.relay.Surveys.Survey
+	20, // 11: twinsurge.relay.SnapshotRequest.branches:type_name -> twinsurge.relay.Branch
+	34, // 12: twinsurge.relay.Snapshots.snapshots:type_name -> twinsurge.relay.Snapshots.Snapshot
+	35, // 13: twinsurge.relay.ProgressResponse.ranges:type_name -> twinsurge.relay.ProgressResponse.Progress
+	20, // 14: twinsurge.relay.TailRequest.branch:type_name -> twinsurge.relay.Branch
+	39, // 15: twinsurge.relay.TailResponse.steps:type_name -> twinsurge.lease.Step
+	37, // 16: twinsurge.relay.TailResponse.reports:type_name -> twinsurge.relay.TailResponse.Report
+	20, // 17: twinsurge.relay.TailResponse.branch:type_name -> twinsurge.relay.Branch
+	40, // 18: twinsurge.relay.RecallRequest.at:type_name -> twinsurge.v1.GetMultiplierRequest
+	41, // 19: twinsurge.relay.RecallRequest.list:type_name -> twinsurge.v1.ListMultipliersRequest
+	42, // 20: twinsurge.relay.RecallRequest.scan:type_name -> twinsurge.v1.ScanHistoryRequest
+	0,  // 21: twinsurge.relay.RecallResponse.refusal:type_name -> twinsurge.relay.Refusal
+	43, // 22: twinsurge.relay.RecallResponse.at:type_name -> twinsurge.v1.Multiplier
+	44, // 23: twinsurge.relay.RecallResponse.list:type_name -> twinsurge.v1.ListMultipliersResponse
+	45, // 24: twinsurge.relay.RecallResponse.scan:type_name -> twinsurge.v1.ScanHistoryResponse
+	46, // 25: twinsurge.relay.ListBatchesRequest.question:type_name -> twinsurge.v1.ListBatchesRequest
+	0,  // 26: twinsurge.relay.ListBatchesResponse.refusal:type_name -> twinsurge.relay.Refusal
+	47, // 27: twinsurge.relay.ListBatchesResponse.answer:type_name -> twinsurge.v1.ListBatchesResponse
+	26, // 28: twinsurge.relay.AppendRequest.Part.spans:type_name -> twinsurge.relay.AppendRequest.Span
+	0,  // 29: twinsurge.relay.AppendResponse.Receipt.refusal:type_name -> twinsurge.relay.Refusal
+	0,  // 30: twinsurge.relay.ReadResponse.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 31: twinsurge.relay.Quotes.RefusalsEntry.value:type_name -> twinsurge.relay.Refusal
+	0,  // 32: twinsurge.relay.Listings.Listing.refusal:type_name -> twinsurge.relay.Refusal
+	48, // 33: twinsurge.relay.Listings.Listing.watermarks:type_name -> twinsurge.v1.Watermarks
+	38, // 34: twinsurge.relay.Listings.Listing.gaps:type_name -> twinsurge.v1.Gap
+	0,  // 35: twinsurge.relay.Surveys.Survey.refusal:type_name -> twinsurge.relay.Refusal
+	49, // 36: twinsurge.relay.Surveys.Survey.zones:type_name -> twinsurge.lease.Zones
+	10, // 37: twinsurge.relay.Surveys.Survey.quotes:type_name -> twinsurge.relay.Quotes
+	0,  // 38: twinsurge.relay.Snapshots.Snapshot.refusal:type_name -> twinsurge.relay.Refusal
+	39, // 39: twinsurge.relay.Snapshots.Snapshot.steps:type_name -> twinsurge.lease.Step
+	49, // 40: twinsurge.relay.Snapshots.Snapshot.zones:type_name -> twinsurge.lease.Zones
+	0,  // 41: twinsurge.relay.ProgressResponse.Progress.refusal:type_name -> twinsurge.relay.Refusal
+	49, // 42: twinsurge.relay.ProgressResponse.Progress.zones:type_name -> twinsurge.lease.Zones
+	36, // 43: twinsurge.relay.ProgressResponse.Progress.warrant:type_name -> twinsurge.relay.ProgressResponse.Warrant
+	35, // 44: twinsurge.relay.TailResponse.Report.progress:type_name -> twinsurge.relay.ProgressResponse.Progress
+	1,  // 45: twinsurge.relay.Relay.Ping:input_type -> twinsurge.relay.PingRequest
+	3,  // 46: twinsurge.relay.Relay.Append:input_type -> twinsurge.relay.Appends
+	7,  // 47: twinsurge.relay.Relay.Read:input_type -> twinsurge.relay.ReadRequest
+	11, // 48: twinsurge.relay.Relay.ListCells:input_type -> twinsurge.relay.ListCellsRequest
+	9,  // 49: twinsurge.relay.Relay.Quote:input_type -> twinsurge.relay.QuoteRequest
+	13, // 50: twinsurge.relay.Relay.Survey:input_type -> twinsurge.relay.SurveyRequest
+	15, // 51: twinsurge.relay.Relay.Snapshot:input_type -> twinsurge.relay.SnapshotRequest
+	17, // 52: twinsurge.relay.Relay.Progress:input_type -> twinsurge.relay.ProgressRequest
+	19, // 53: twinsurge.relay.Relay.Tail:input_type -> twinsurge.relay.TailRequest
+	50, // 54: twinsurge.relay.Relay.Scan:input_type -> twinsurge.v1.ScanRangeRequest
+	22, // 55: twinsurge.relay.Relay.Recall:input_type -> twinsurge.relay.RecallRequest
+	24, // 56: twinsurge.relay.Relay.ListBatches:input_type -> twinsurge.relay.ListBatchesRequest
+	2,  // 57: twinsurge.relay.Relay.Ping:output_type -> twinsurge.relay.PingResponse
+	4,  // 58: twinsurge.relay.Relay.Append:output_type -> twinsurge.relay.Receipts
+	8,  // 59: twinsurge.relay.Relay.Read:output_type -> twinsurge.relay.ReadResponse
+	12, // 60: twinsurge.relay.Relay.ListCells:output_type -> twinsurge.relay.Listings
+	10, // 61: twinsurge.relay.Relay.Quote:output_type -> twinsurge.relay.Quotes
+	14, // 62: twinsurge.relay.Relay.Survey:output_type -> twinsurge.relay.Surveys
+	16, // 63: twinsurge.relay.Relay.Snapshot:output_type -> twinsurge.relay.Snapshots
+	18, // 64: twinsurge.relay.Relay.Progress:output_type -> twinsurge.relay.ProgressResponse
+	21, // 65: twinsurge.relay.Relay.Tail:output_type -> twinsurge.relay.TailResponse
+	51, // 66: twinsurge.relay.Relay.Scan:output_type -> twinsurge.v1.ScanRangeResponse
+	23, // 67: twinsurge.relay.Relay.Recall:output_type -> twinsurge.relay.RecallResponse
+	25, // 68: twinsurge.relay.Relay.ListBatches:output_type -> twinsurge.relay.ListBatchesResponse
+	57, // [57:69] is the sub-list for method output_type
+	45, // [45:57] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_relay_relay_proto_init() }
