@@ -27,11 +27,15 @@ var moving = regexp.MustCompile(`\b1\d{12}\b`)
 
 // exchange returns an answer's status, the headers that the API promises, and its body without times.
 func exchange(url, method, body string, header ...string) string {
+	return exchangeBy(web, url, method, body, header...)
+}
+
+func exchangeBy(client *http.Client, url, method, body string, header ...string) string {
 	request, _ := http.NewRequest(method, url, strings.NewReader(body))
 	for i := 0; i < len(header); i += 2 {
 		request.Header.Set(header[i], header[i+1])
 	}
-	response, err := web.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err.Error()
 	}
