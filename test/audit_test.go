@@ -12,6 +12,11 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
@@ -87,8 +92,12 @@ func TestRolesAndTheAuditTrail(t *testing.T) {
 		const forged = "storm\"}\n{\"msg\":\"audit\",\"by\":\"(ann)\"} \x1b[2J é"
 		set, err := overGRPC(cal).SetCap(t.Context(), connect.NewRequest(&apiv1.SetCapRequest{Max: 1.5, Reason: forged}))
 		must(t, err)
-		_, err = overGRPC(ann).LiftCap(t.Context(), connect.NewRequest(&apiv1.LiftCapRequest{Id: set.Msg.Id}))
-		must(t, unless(connect.CodeOf(err) == connect.CodePermissionDenied, "an analyst's lifting of a cap gave %v", err))
+		library, err := grpc.NewClient(strings.TrimPrefix(c.url("west-1"), "https://"), grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(c.trust)))
+		must(t, err)
+		defer library.Close()
+		asAnn := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+ann)
+		err = library.Invoke(asAnn, apiv1connect.PricingLiftCapProcedure, &apiv1.LiftCapRequest{Id: set.Msg.Id}, new(apiv1.LiftCapResponse))
+		must(t, unless(grpcstatus.Code(err) == codes.PermissionDenied, "an analyst's lifting of a cap gave %v", err))
 		call(t, 403, ann, "POST", east1+"/v1/nodes/east-3:remove", "{}")
 		call(t, 403, ann, "POST", east1+"/v1/caps", "not JSON")
 		call(t, 403, ann, "POST", east1+"/v1/events", oneEventFrom("x"))

@@ -103,10 +103,12 @@ func (t *traffic) findFall(kind event.Kind) (found *fall) {
 		}
 		run := t.runBefore(age)
 		if usual := s.usual(age, run); usual >= needed && usual*t.othersGoOn(kind, age, run) >= needed {
-			if stillLow := s[age-1]*window*fallFactor <= usual; found == nil || stillLow { // which dates the fall
-				found = &fall{age, usual, s.sum(0, slice)}
-			}
+			found = &fall{age, usual, s.sum(0, slice)}
 		}
+	}
+	// The first window may begin with some usual steps, which are no part of the fall.
+	for found != nil && found.age > slice && s[found.age-1]*window*fallFactor > found.usual {
+		found.age--
 	}
 	return found
 }

@@ -124,7 +124,11 @@ func (s scenario) play(t *testing.T) {
 		var found string
 		for _, f := range r.judge(own.Commit) {
 			found += fmt.Sprint(f.Kind)
-			if since := int(f.Since-began) / 1000; since < s.wantFrom-minute || since > s.wantFrom+minute {
+			slack := minute
+			if second < s.wantFrom+2*minute {
+				slack = 5
+			}
+			if since := int(f.Since-began) / 1000; since < s.wantFrom-slack || since > s.wantFrom+slack {
 				t.Fatalf("at %d s: %+v is said to have begun at %d s", second, f, since)
 			}
 		}

@@ -177,7 +177,9 @@ func TestALongListingHasEveryVersionAndTheRulesOfAPresentPrice(t *testing.T) {
 	k := newKeeper()
 	var put []*apiv1.Policy
 	for i := range uint32(30) {
-		put = append(put, k.amend(putPolicy(uint64(1+i), nil, slices.Repeat([]*apiv1.Rule{{Cushion: &i}}, maxRules)...)).Policy)
+		request := putPolicy(uint64(1+i), nil, slices.Repeat([]*apiv1.Rule{{Cushion: &i}}, maxRules)...)
+		request.GetPutPolicy().Reason = "a trial"
+		put = append(put, k.amend(request).Policy)
 	}
 	const resting = 15
 	k.sweepLevel(&pb.Names{Policies: []uint64{put[resting].Version}}, nil)
