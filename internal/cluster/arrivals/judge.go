@@ -55,7 +55,7 @@ func Judge(reports []*pb.Arrivals, shards int, now event.Millis) (falls []Fall) 
 		twinAge = 0
 	}
 	here, there := own.through(last), twin.through(last)
-	var both traffic
+	both := newTraffic()
 	for kind := range both {
 		if linked {
 			both[kind] = slices.Clone(here[kind]).join(there[kind], plus)
@@ -85,7 +85,7 @@ type fall struct {
 
 // findFall looks for a moment since which every window of a kind has been far below the kind's usual, allowing for any fall in the other kinds.
 // The usual rate is that before the moment, so a fall is found for as long as the series reaches back, and a slow decline never is.
-func (t *traffic) findFall(kind event.Kind) (found *fall) {
+func (t traffic) findFall(kind event.Kind) (found *fall) {
 	s := t[kind]
 	if len(s) == 0 {
 		return nil
@@ -114,12 +114,12 @@ func (t *traffic) findFall(kind event.Kind) (found *fall) {
 }
 
 // runBefore returns for how many steps before an age there had been events of some kind in every slice, up to nearSpan.
-func (t *traffic) runBefore(age int) (steps int) {
+func (t traffic) runBefore(age int) (steps int) {
 	limit := nearSpan
 	if age+nearSpan > keptSteps {
 		limit = coarseSpan
 	}
-	for steps < limit && slices.ContainsFunc(t[:], func(s series) bool { return s.sum(age+steps, slice) > 0 }) {
+	for steps < limit && slices.ContainsFunc(t, func(s series) bool { return s.sum(age+steps, slice) > 0 }) {
 		steps += slice
 	}
 	return steps
@@ -156,7 +156,7 @@ func lowMedian(values []float64) float64 {
 
 // othersGoOn returns the largest share of its usual rate, up to 1, that another kind still has. That kind must have
 // events in each of the last three slices, since one that catches up after an outage has them only in the last.
-func (t *traffic) othersGoOn(kind event.Kind, age, run int) (share float64) {
+func (t traffic) othersGoOn(kind event.Kind, age, run int) (share float64) {
 	for other, s := range t {
 		if !s.steady(0) || event.Kind(other) == kind {
 			continue

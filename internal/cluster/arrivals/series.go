@@ -34,7 +34,9 @@ func plus(a, b float64) float64   { return a + b }
 func larger(a, b float64) float64 { return max(a, b) }
 
 // traffic has a series for each kind. All end with the same step.
-type traffic [len(event.KindCounts{})]series
+type traffic []series
+
+func newTraffic() traffic { return make(traffic, len(event.KindCounts{})) }
 
 // origin is what the logs know of one region's senders: for each shard, the history of each replica.
 type origin [][]*pb.Arrivals_History
@@ -54,9 +56,10 @@ func (o origin) lastWholeStep() int64 {
 
 // through adds up the shards, up to a step. A replica that lags or has restarted knows
 // a part of what its log has, so each step goes by the replica that counted most.
-func (o origin) through(last int64) (total traffic) {
+func (o origin) through(last int64) traffic {
+	total := newTraffic()
 	for _, replicas := range o {
-		var shard traffic
+		shard := newTraffic()
 		for _, h := range replicas {
 			for _, k := range h.GetKinds() {
 				if int(k.Kind) < len(shard) {
