@@ -2,7 +2,7 @@
 
 An analyst needed an admin token to change the policy. In a review, that token removed two nodes, and no log said who had done so.
 
-**Where the line is written.** `transport.Serve` wraps the method of every call whose scope allows a change, so REST, Connect, gRPC and any server in front of those pass the same code. Logging in each handler was what the node did before, and nine of fifteen changes had no line.
+**Where the line is written.** `transport.Serve` wraps the method of every call whose scope allows a change, so REST, Connect, gRPC and any server in front of those pass the same code. Logging in each handler was what the node did before, and nine of fifteen changes had no line that named the caller.
 
 **A refused attempt says what was tried.** A stranger's body is never decoded, so its line has only the method. A good token that lacks the scope is let in as far as the wrapper, which refuses it. Refusing at the door was simpler, but the line could not then name the node that was to be removed.
 
