@@ -29,8 +29,8 @@ const (
 const (
 	secondsPerIndex = 600 // of event time
 
-	arrivalPeriod     event.Millis = 10_000
-	maxArrivalPeriods              = 360
+	arrivalPeriod     = event.Millis(10_000)
+	maxArrivalPeriods = 360
 )
 
 // Repeated is the error for a file that shares a record with one that was sent under another source.
