@@ -2,6 +2,7 @@ package cores
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"time"
 )
 
@@ -31,8 +32,19 @@ func Background() (giveWay func()) {
 
 // Yield lets the goroutines and threads that are ready to run go first. The caller should hold no lock.
 func Yield() {
-	runtime.Gosched()
+	if othersMayWait() {
+		runtime.Gosched()
+	}
 	yieldCore()
+}
+
+// othersMayWait reports whether a goroutine is ready to run, or no thread is free to run the timers.
+// Otherwise Gosched would wake an idle thread only to find no work for it, which costs over 10 µs.
+func othersMayWait() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+	metrics.Read(samples)
+	runnable, running, threads := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	return runnable > 0 || running >= threads
 }
 
 type background struct {

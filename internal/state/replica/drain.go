@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -19,6 +21,20 @@ func (h *Host) noteDrain(frame *feed.Frame) bool {
 	}
 	h.drainsUntil.Store(int64(h.env.Uptime() + timing.Report))
 	return true
+}
+
+// expectsBacklog reports whether memory that the windows have freed should be kept. They shrink in a cut, and the twin's events
+// will fill them again in a minute, when new pages would cost a tenth of the drain's CPU. A node that may run short keeps nothing.
+func (h *Host) expectsBacklog() bool {
+	behind := func(r *running) bool {
+		own, twin := r.marks()
+		return own-twin >= timing.Backlog
+	}
+	if h.cfg.Memory == nil || !slices.ContainsFunc(h.running, behind) {
+		return false
+	}
+	memory := h.cfg.Memory()
+	return memory.Available > memory.Limit/2
 }
 
 // yieldInDrain lets requests run between the ranges of a backlog's frame. Every node counts such frames on the same beat,

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/admission/budget"
 )
 
 func TestCountingYieldsOnlyInADrainAndWhileItKeepsUp(t *testing.T) {
@@ -46,4 +48,19 @@ func TestRangesDoNotStopBetweenHurriedCheckpoints(t *testing.T) {
 		t.Fatalf("the range stopped with %d bytes unsaved", r.unsavedBytes())
 	}
 	g.checkLevel()
+}
+
+func TestFreedMemoryIsKeptOnlyInACutAndWhileThereIsPlenty(t *testing.T) {
+	g, memory := newRig(t).start().ready(5*time.Second), budget.Memory{Limit: 8 << 30, Available: 5 << 30}
+	g.host.cfg.Memory = func() budget.Memory { return memory }
+	if g.host.expectsBacklog() {
+		t.Error("it is kept with no cut")
+	}
+	g.twinAt = g.TrueTime()
+	if g.Run(5 * time.Second); !g.host.expectsBacklog() {
+		t.Error("it is not kept in a cut")
+	}
+	if memory.Available = 1 << 30; g.host.expectsBacklog() {
+		t.Error("it is kept on a node that may run short")
+	}
 }

@@ -28,7 +28,7 @@ const (
 	linger = timing.Fresh
 	// parallelEvents is the amount of work that repays waking another core.
 	parallelEvents = 16 << 10
-	// A frame that is younger than this gets two cores at most, however large.
+	// A frame that is younger than this gets two cores at most, however large, unless it is of a backlog and the cores have room.
 	keepingUp event.Millis = 150
 	endOfTime              = event.Millis(math.MaxInt64)
 )
@@ -254,10 +254,10 @@ func (s *sink) Apply(frame feed.Frame) {
 		h.extend(h.slots[part.Range].Load(), frame.Integrity.Shards)
 		h.slots[part.Range].Load().takeFloors(frame.Integrity.Floors)
 	}
-	if now-frame.Through.Closed < keepingUp {
+	draining := h.noteDrain(&frame)
+	if idleInDrain := draining && h.cfg.Busy.Share() < actor.BusyEnough; now-frame.Through.Closed < keepingUp && !idleInDrain {
 		events = min(events, parallelEvents)
 	}
-	draining := h.noteDrain(&frame)
 	samples := make([]*digestpb.Sample, len(frame.Parts))
 	h.each(len(frame.Parts), events, func(i int) {
 		part := &frame.Parts[i]

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/state/window/arena"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -48,6 +49,9 @@ func (h *Host) tick() {
 	h.noteEventRate()
 	h.boundUnsaved()
 	h.warnIfBehind(now, uptime)
+	if h.expectsBacklog() {
+		arena.KeepSpare()
+	}
 }
 
 // Lagging reports whether the serving ranges are behind what the logs have offered them, or the actor is late by as much.

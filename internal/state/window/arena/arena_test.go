@@ -62,6 +62,11 @@ func TestContainersKeepTheirContentsAndReturnTheirMemory(t *testing.T) {
 	}
 	heap.Unlock()
 	shrink() // spares what was needed lately
+	resident := ResidentBytes()
+	KeepSpare()
+	if shrink(); ResidentBytes() != resident {
+		t.Errorf("%d of %d bytes were kept", ResidentBytes(), resident)
+	}
 	shrink()
 	heap.Lock()
 	defer heap.Unlock()

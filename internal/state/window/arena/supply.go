@@ -90,6 +90,13 @@ func shrink() {
 	shrinkLater()
 }
 
+// KeepSpare has the slabs that are empty stay resident through the next shrink. It is for a caller who knows that they will be needed again.
+func KeepSpare() {
+	heap.Lock()
+	defer heap.Unlock()
+	heap.unneeded = 0
+}
+
 func (s *slab) bytes() []byte { return unsafe.Slice((*byte)(s.start.pointer()), slabBytes) }
 
 // absentSlab returns an empty slab that the system has yet to back.
