@@ -23,6 +23,12 @@ func (h *Host) noteDrain(frame *feed.Frame) bool {
 	return true
 }
 
+// standbysWait reports whether copies of ranges that other nodes serve should wait to load. They do while a node that has just
+// started counts the twin's backlog: answers are partial until that is in, and the loads would leave it only its guaranteed share.
+func (h *Host) standbysWait() bool {
+	return h.env.Uptime()-h.startedAt < timing.Restart && h.Draining()
+}
+
 // expectsBacklog reports whether memory that the windows have freed should be kept. They shrink in a cut, and the twin's events
 // will fill them again in a minute, when new pages would cost a tenth of the drain's CPU. A node that may run short keeps nothing.
 func (h *Host) expectsBacklog() bool {

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
+	"github.com/twinsurge/twinsurge/internal/cluster/plan"
+	"github.com/twinsurge/twinsurge/internal/platform/actor"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func TestCountingYieldsOnlyInADrainAndWhileItKeepsUp(t *testing.T) {
@@ -62,5 +65,35 @@ func TestFreedMemoryIsKeptOnlyInACutAndWhileThereIsPlenty(t *testing.T) {
 	}
 	if memory.Available = 1 << 30; g.host.expectsBacklog() {
 		t.Error("it is kept on a node that may run short")
+	}
+}
+
+// Range 0 is this node's to publish, and range 2 is that of a node which serves nothing. Another node serves range 1.
+func TestAfterAStartOnlyStandbysWaitForTheBacklogAndNotForEver(t *testing.T) {
+	for _, backlog := range []time.Duration{10 * time.Second, time.Hour} {
+		g := newRig(t).start().ready(5 * time.Second)
+		g.twinAt = g.TrueTime()
+		g.Run(2 * interval)
+		g.start()
+		view := &plan.View{Local: &plan.Plan{Version: 2,
+			Members: []plan.Member{{Name: "a", Warming: true}, {Name: "b", Warming: true}, {Name: "c", Warming: true, Cold: true}},
+			Ranges:  []plan.Range{{Replicas: []string{"a", "b"}}, {Replicas: []string{"b", "a"}}, {Replicas: []string{"c", "a"}}}}}
+		g.Tell(addr(actor.State), view)
+		g.Tell(addr(actor.Checkpoints), view)
+		var loaded [3]time.Duration
+		for elapsed := timing.Poll; elapsed < 2*timing.Restart; elapsed += timing.Poll {
+			if g.twinAt += 10; elapsed > backlog {
+				g.twinAt = g.TrueTime()
+			}
+			g.Run(timing.Poll)
+			for id := range loaded {
+				if g.host.slots[id].Load() == nil {
+					loaded[id] = elapsed
+				}
+			}
+		}
+		if wait := min(backlog, timing.Restart); max(loaded[0], loaded[2]) > timing.Stuck || loaded[1] < wait-time.Second || loaded[1] > wait+2*time.Second {
+			t.Errorf("with a backlog that takes %v, the ranges loaded after %v", backlog, loaded)
+		}
 	}
 }

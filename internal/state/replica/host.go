@@ -115,8 +115,9 @@ type Host struct {
 	lastHead, lastHeadAt atomic.Int64   // see LogTime
 	sharedHeads          []atomic.Int64 // heads, for other goroutines
 
-	ticking  bool
-	warnedAt time.Duration // of being behind
+	startedAt time.Duration
+	ticking   bool
+	warnedAt  time.Duration // of being behind
 
 	mu      sync.Mutex // guards what Status and Ready read
 	plan    *plan.Plan
@@ -131,6 +132,7 @@ func New(env actor.Env, cfg Config) *Host {
 		servedElsewhere: make([]atomic.Bool, cfg.Cluster.Ranges), queuedAt: make([]time.Duration, cfg.Cluster.Ranges),
 		superseded: make([]atomic.Bool, cfg.Cluster.Ranges),
 		paces:      make([]pace, event.MaxShards), wanted: map[event.Range]uint64{}, reports: map[event.Range]checkpoint.Report{}}
+	h.startedAt = env.Uptime()
 	h.sharedHeads = make([]atomic.Int64, event.MaxShards)
 	h.waking = make([]atomic.Bool, cfg.Cluster.Ranges)
 	h.orphaned = make([]bool, cfg.Cluster.Ranges)

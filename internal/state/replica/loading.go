@@ -79,7 +79,7 @@ func (h *Host) loadNext() {
 	for len(h.queued) > 0 {
 		next, priority := h.firstQueued()
 		m := h.queued[next]
-		if priority == priorities || h.higherPriorityBusy(priority) || h.underWay() >= h.loaders(m.Range) {
+		if priority == priorities || h.higherPriorityBusy(priority) || priority == standby && h.standbysWait() || h.underWay() >= h.loaders(m.Range) {
 			break
 		}
 		if h.queued = slices.Delete(h.queued, next, next+1); h.wanted[m.Range] == m.Attempt {

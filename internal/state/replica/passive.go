@@ -100,7 +100,7 @@ func (h *Host) preloadNext() {
 	if h.preloading {
 		return
 	}
-	idle := len(h.queued)+len(h.parked)+h.underWay() == 0
+	idle := len(h.queued)+len(h.parked)+h.underWay() == 0 && !h.standbysWait()
 	var next *checkpoint.Report
 	for _, id := range slices.Sorted(maps.Keys(h.reports)) {
 		report := h.reports[id]

@@ -45,6 +45,9 @@ func (h *Host) tick() {
 			h.waking[r.id].Store(false)
 		}
 	}
+	if uptime-h.startedAt < timing.Restart+timing.Report { // see standbysWait
+		h.preloadNext()
+	}
 	h.noteStarting()
 	h.noteEventRate()
 	h.boundUnsaved()

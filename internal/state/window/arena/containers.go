@@ -229,7 +229,8 @@ func (l *List[T]) part(i int) []T {
 // Put is Append for a List that has room.
 func (l *List[T]) Put(word T) {
 	*(*T)(l.next) = word
-	l.next, l.room = unsafe.Add(l.next, unsafe.Sizeof(word)), l.room-1
+	*(*uintptr)(unsafe.Pointer(&l.next)) += unsafe.Sizeof(word) // with no write barrier, as it never points into Go's heap
+	l.room--
 }
 
 // Next returns the address that Put will write, for Prefetch.
