@@ -249,3 +249,47 @@ func TestTwoVersionsOfAnIdentityThatArriveTogetherBothCount(t *testing.T) {
 		t.Fatalf("the west merged %d events of 11", west.Applied.Merged())
 	}
 }
+
+// The node's share is as the meter reports it: a moving average, and some beats late.
+func TestABacklogLosesLittleTimeInFindingItsRate(t *testing.T) {
+	const period, live, meterMemory = 50 * time.Millisecond, 1e6, 1500 * time.Millisecond
+	for _, c := range []struct{ liveShare, fits, mostLost float64 }{{0.4, 5, 3}, {0.1, 20, 4.5}} {
+		var b backlog
+		var lost time.Duration
+		reports := slices.Repeat([]float64{c.liveShare}, 8)
+		for range 20 * time.Second / period {
+			b.beat(period, strain{busy: reports[0], live: live, least: leastShare * live, behind: time.Hour, queued: true})
+			for b.allows() {
+				b.spend(1000)
+			}
+			used, metered := b.rate/(c.fits*live), reports[len(reports)-1]
+			reports = append(reports[1:], metered+(c.liveShare+(BusyTarget-c.liveShare)*used-metered)*period.Seconds()/meterMemory.Seconds())
+			if lost += time.Duration(max(1-used, 0) * float64(period)); used > 1.3 {
+				t.Fatalf("with room for %v times the live rate, it takes %.2f of that", c.fits, used)
+			}
+		}
+		if lost.Seconds() > c.mostLost {
+			t.Errorf("with room for %v times the live rate, it loses %v", c.fits, lost)
+		}
+	}
+}
+
+func TestADiskThatIsAlwaysSlowDoesNotHoldABacklogBack(t *testing.T) {
+	const period, least = 50 * time.Millisecond, 1e6
+	var b backlog
+	run := func(span time.Duration, s strain) {
+		for range span / period {
+			b.beat(period, s)
+			for b.allows() {
+				b.spend(100e3)
+			}
+		}
+	}
+	run(time.Minute, strain{commitWait: 70 * time.Millisecond, least: least})
+	if run(15*time.Second, strain{commitWait: 70 * time.Millisecond, least: least, behind: time.Hour, queued: true}); b.rate < 5*least {
+		t.Errorf("commits are no slower than before the drain, and its rate is %.0f", b.rate)
+	}
+	if run(15*time.Second, strain{commitWait: 150 * time.Millisecond, least: least, behind: time.Hour, queued: true}); b.rate > least {
+		t.Errorf("commits are twice as slow as before the drain, and its rate is %.0f", b.rate)
+	}
+}
