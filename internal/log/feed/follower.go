@@ -382,7 +382,8 @@ func (f *Follower) afterTake(from actor.Addr, laneIndex int, asked lane, answer 
 	if answer.head >= now-timing.Backlog {
 		f.skipDown(src, &src.lanes[laneIndex], from.Node)
 	}
-	if moved && answer.through.Closed < answer.head-event.Millis(timing.Poll.Milliseconds()) {
+	// A fast drain fills every response. To leave the rest for the next round would add a lag, by which the drain is paced.
+	if left := answer.head - answer.through.Closed; moved && (left > event.Millis(timing.Poll.Milliseconds()) || left > 0 && answer.through.behindTwin()) {
 		f.pullAgain(s, laneIndex, f.restAfter(asked, answer))
 	}
 	if laneIndex == 0 && answer.through.Closed >= src.awaited {
