@@ -11,8 +11,8 @@ import (
 func (c *Controller) AdmitAtOnce(f Flow) bool {
 	p := &c.reads
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	free := p.rate == 0 || p.credit > 0 && p.clients.Next() == nil
+	defer p.unlock()
+	free := p.credit > 0 && p.clients.Next() == nil
 	if free {
 		p.admit(f, requestCost)
 	}

@@ -19,8 +19,7 @@ import (
 const (
 	// Requests that end in a refusal may use about one part in refusalShare of the CPU.
 	refusalShare = 20
-	// A read that is shed is charged a tenth of its cost, so such reads may use half of the CPU. Holding them sooner
-	// would do harm: readers that come at their own pace open a connection for each read that is held.
+	// A read that is shed is charged little, as it has usually waited already.
 	shedReadCost = 2 * time.Microsecond
 	// handshakeCost is about twice what the server of a TLS handshake computes.
 	handshakeCost = time.Millisecond
@@ -55,24 +54,28 @@ type Controller struct {
 
 	cores         int
 	reads, writes pacer
+	commits       commits
 	overloaded    atomic.Bool
-	backoff       backoff
-	held          heldRefusals
+	turning       atomic.Bool // a probe is out
 
-	mu                    sync.Mutex
-	readLimit             readLimit
-	writeLimit            writeLimit
-	delay                 time.Duration // see delaySamples
-	sampled, probed       observation
-	probes                meanDelay // since the last sample
-	probing               bool
-	gap                   time.Duration // before the probe that is out
-	copedFor              time.Duration
-	batchedAt, probeUntil time.Time
-	backgroundSlots       int
-	connections           int64 // as of the last sample
-	starved               int   // samples in a row
-	debts                 map[Flow]debt
+	mu    sync.Mutex
+	debts map[Flow]debt
+
+	// These follow the samples.
+	sampledAt       time.Time
+	sampledWrites   usage
+	used            float64 // cores, over settling
+	full, lagging   bool
+	delay           time.Duration // see delaySamples
+	starved         int           // samples in a row
+	copedFor        time.Duration
+	backgroundSlots int
+	connections     int64
+	writeLimit      writeLimit
+
+	// These follow the turns. The times are of the last turn, and of the last in which reads were waiting, reads were refused, and events were behind.
+	turnedAt, queuedAt, refusedAt, behindAt time.Time
+	readLimit                               float64
 }
 
 // debt is what a flow owes for requests that were refused.
@@ -86,11 +89,9 @@ func New(cores int, bytes int64) *Controller {
 	// The spare slot keeps one permit that waits for a lock from stopping a small node.
 	c := &Controller{Memory: NewBudget("request memory", bytes), CPU: NewQueue("CPU", cores+1),
 		Background: NewQueue("CPU for past windows", max(cores/2, 1)), backgroundSlots: max(cores/2, 1),
-		cores: cores, readLimit: readLimit{cores: float64(cores), floor: leastRate, calmFor: 2 * settling}, writeLimit: writeLimit{cores: float64(cores)},
-		sampled: observation{at: time.Now()}, debts: map[Flow]debt{}}
-	c.reads = pacer{watch: c.watchReads}
-	c.writes = pacer{watch: func() {}}
-	c.Sensors = c.sampledOnly()
+		Sensors: noSensors, cores: cores, writeLimit: writeLimit{cores: float64(cores)}, sampledAt: time.Now(), debts: map[Flow]debt{}}
+	c.reads.refill, c.writes.refill = c.askForTurn, c.askForTurn
+	c.reads.pace(c.readAllowance(c.sampledAt, 0))
 	return c
 }
 
@@ -110,7 +111,7 @@ func (c *Controller) pacerOf(f Flow) *pacer {
 	return &c.reads
 }
 
-// Admit lets a request start. Call it before anything is spent on the request. It waits only in an overload, and never for long.
+// Admit lets a request start. Call it before anything is spent on the request. It waits only on a busy node, and never for long.
 // The cost is the CPU that the request is likely to take beyond what any does.
 func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *refusal.Error {
 	switch {
@@ -120,18 +121,6 @@ func (c *Controller) Admit(ctx context.Context, f Flow, cost time.Duration) *ref
 		return errTooManyWrites
 	}
 	return ErrTooManyReads
-}
-
-// PacesReads reports whether reads have a limit.
-func (c *Controller) PacesReads() bool { return c.reads.limited.Load() }
-
-// Shed reports whether Admit would refuse a flow's read at once. If so the read counts as refused with ErrTooManyReads.
-func (c *Controller) Shed(f Flow, now time.Time) bool {
-	shed := c.reads.sheds(f)
-	if shed {
-		c.Refusals.Count(f.Client, ErrTooManyReads.Resource, now)
-	}
-	return shed
 }
 
 // Charge tells of more work that an admitted request is about to cause.
@@ -163,11 +152,6 @@ type Cost struct {
 // soon as it is answered, and refusing it quickly would have the node do nothing else.
 func (c *Controller) Refuse(f Flow, why *refusal.Error, w Cost, now time.Time) (hold time.Duration) {
 	c.Refusals.Count(f.Client, why.Resource, now)
-	return c.Owe(f, why, w, now)
-}
-
-// Owe is Refuse for a refusal that has been counted.
-func (c *Controller) Owe(f Flow, why *refusal.Error, w Cost, now time.Time) (hold time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, longest := c.debts[f], longestHold

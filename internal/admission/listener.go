@@ -13,11 +13,9 @@ import (
 )
 
 const (
-	// An overloaded node accepts one connection for each core in acceptRest, and at most one for each
-	// readsPerConnection that reads may spend. But it accepts one in longestAcceptGap.
-	acceptRest, readsPerConnection, longestAcceptGap = time.Millisecond, requestCost, 10 * time.Millisecond
-	// Senders need new connections too, so for this purpose reads always have leastAcceptShare of the node's CPU time.
-	leastAcceptShare = 0.12
+	// While reads are waiting, a new connection would only bring more, so one is accepted in readerGap.
+	// In any other overload one is accepted for each core in acceptRest.
+	readerGap, acceptRest = 10 * time.Millisecond, time.Millisecond
 	// The kernel keeps as many connections as are accepted in backlogSpan.
 	backlogSpan = briefHold
 	// Sorting connections may take triageShare of the node's CPU time, at triageCost each. The urgent ones may take as much again.
@@ -63,23 +61,22 @@ type pacedListener struct {
 
 // acceptGap returns the time between two new connections, or zero outside an overload.
 func (c *Controller) acceptGap() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := time.Now(); c.flooded(now) || now.Sub(c.queuedAt) < timing.Poll {
+		return readerGap
+	}
 	if !c.Overloaded() {
 		return 0
 	}
-	gap := acceptRest / time.Duration(c.cores)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if r := &c.readLimit; r.limit > 0 {
-		gap = max(gap, time.Duration(float64(readsPerConnection)/max(r.limit, leastAcceptShare*r.used)))
-	}
-	return min(gap, longestAcceptGap)
+	return acceptRest / time.Duration(c.cores)
 }
 
 // triageCores returns how many cores may go to sorting connections.
 func (c *Controller) triageCores() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(triageShare*c.readLimit.used, leastRate)
+	return max(triageShare*c.used, leastRate)
 }
 
 // triageRoom returns how many connections may wait in triage. With those that are open, they leave half of the descriptors to the logs.
@@ -165,11 +162,11 @@ func (l *pacedListener) take(lane socket.Lane) net.Conn {
 
 func (l *pacedListener) fitBacklog(gap time.Duration) {
 	backlog := 0
-	if gap > 0 {
+	if gap > 0 && l.controller.Overloaded() {
 		if l.triage != nil && l.triage.Len() < l.controller.triageRoom() {
 			gap = min(gap, time.Duration(float64(triageCost)/l.controller.triageCores()))
 		}
-		backlog = int(backlogSpan/longestAcceptGap) * int(longestAcceptGap/gap)
+		backlog = int(backlogSpan/readerGap) * int(readerGap/gap)
 	}
 	if backlog != l.backlog {
 		l.backlog = backlog

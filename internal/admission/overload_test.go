@@ -38,7 +38,7 @@ func (m *machine) delay() time.Duration {
 	work := min(m.backlog, period-other)
 	m.backlog -= work
 	if m.done += work + other; period > 0 {
-		average(&m.busy, float64(work+other)/float64(period), period, 1500*time.Millisecond)
+		average(&m.busy, float64(work+other)/float64(period), period, 250*time.Millisecond)
 	}
 	delay := time.Millisecond/2 + m.backlog + time.Duration(m.noise.Load())
 	m.worst.Store(max(m.worst.Load(), int64(delay)))
@@ -54,15 +54,20 @@ func (m *machine) sample() Sample {
 	return s
 }
 
+// commit stores events, which waits for the core at each of four steps.
+func (m *machine) commit() {
+	defer m.Committing()()
+	for range 4 {
+		time.Sleep(m.delay())
+	}
+}
+
 func onMachine(t *testing.T, other float64, test func(*machine)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &machine{Controller: New(1, 1<<20), at: time.Now(), busy: other}
 		m.other.Store(int64(other * 1e9))
-		m.Sensors.Probe = func(gap time.Duration, report func(time.Duration)) {
-			time.AfterFunc(gap, func() {
-				delay := m.delay()
-				time.AfterFunc(min(delay, timing.Poll), func() { report(delay) })
-			})
+		m.Sensors.Probe = func(gap time.Duration, report func()) {
+			time.AfterFunc(gap, func() { time.AfterFunc(min(m.delay(), timing.Poll), report) })
 		}
 		m.Sensors.Busy = func() float64 {
 			m.mu.Lock()
@@ -77,6 +82,11 @@ func onMachine(t *testing.T, other float64, test func(*machine)) {
 		sampling.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(timing.Poll) {
 				m.Observe(m.sample())
+			}
+		})
+		sampling.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(timing.Beat) {
+				sampling.Go(m.commit)
 			}
 		})
 		test(m)
@@ -209,22 +219,53 @@ func TestTheStartOfAFloodOfReadsLeavesTheNodeOnTime(t *testing.T) {
 	})
 }
 
-func TestANeighbourThatStarvesANodeCostsItsOrdinaryReadsOnlyOnceEventsLag(t *testing.T) {
-	const perSecond, seconds = 500, 10
-	onMachine(t, 0.1, func(m *machine) {
-		m.ask(smallReader, 0, perSecond, seconds, nil)
-		m.requests.Wait()
-		m.noise.Store(int64(2 * starvedDelay))
-		m.crowded.Store(true)
+func TestANeighbourThatStarvesANodeCostsItOnlyTheReadsBeyondTheirShare(t *testing.T) {
+	const seconds = 10
+	for perSecond, beyond := range map[int]bool{500: false, 5000: true} {
 		for _, lagging := range []bool{false, true} {
-			m.lagging.Store(lagging)
-			reads := m.ask(smallReader, 0, perSecond, seconds, nil)
-			m.requests.Wait()
-			if refused := reads.refused.Load(); !lagging && refused > 0 || lagging && refused < perSecond*seconds/2 {
-				t.Errorf("with lagging %t, %d of %d reads were refused", lagging, refused, perSecond*seconds)
-			}
+			onMachine(t, 0.1, func(m *machine) {
+				m.ask(smallReader, 0, perSecond, seconds, nil)
+				m.requests.Wait()
+				m.noise.Store(int64(2 * starvedDelay))
+				m.crowded.Store(true)
+				m.lagging.Store(lagging)
+				reads := m.ask(smallReader, 0, perSecond, seconds, nil)
+				m.requests.Wait()
+				if refused := int(reads.refused.Load()); !beyond && refused > 0 || beyond && refused < perSecond*seconds/2 {
+					t.Errorf("with lagging %t, %d of %d reads were refused", lagging, refused, perSecond*seconds)
+				}
+			})
+		}
+	}
+}
+
+func TestLateEventsCostNoReadsWhileTheCoresHaveRoom(t *testing.T) {
+	onMachine(t, 0.1, func(m *machine) {
+		m.noise.Store(int64(2 * starvedDelay))
+		m.lagging.Store(true)
+		reads := m.ask(smallReader, 0, 1500, 10, nil)
+		writes := m.ask(writer, 0, 1500, 10, nil)
+		if m.requests.Wait(); reads.refused.Load()+writes.refused.Load() > 0 || m.Overloaded() {
+			t.Errorf("%d reads and %d writes were refused, and overloaded is %t", reads.refused.Load(), writes.refused.Load(), m.Overloaded())
 		}
 	})
+}
+
+// FLOOD-7
+func TestAFloodOfReadsLeavesTheAcksOfANearlyFullNodeOnTime(t *testing.T) {
+	const cost, capacity = 400 * time.Microsecond, 180
+	const ackTarget, ackSteps = 100 * time.Millisecond, 10
+	var worst time.Duration
+	onMachine(t, 0.9, func(m *machine) {
+		m.ask(smallReader, cost, 3*capacity, 10, nil)
+		time.Sleep(5 * time.Second)
+		m.worst.Store(0)
+		m.requests.Wait()
+		worst = time.Duration(m.worst.Load())
+	})
+	if ackSteps*worst >= ackTarget {
+		t.Errorf("5 s into the flood, each step of an ack still waited up to %v", worst)
+	}
 }
 
 func TestASlowMachineWithIdleCoresTakesNewReads(t *testing.T) {
@@ -245,48 +286,16 @@ func TestReadsAreAllServedASecondAfterAStall(t *testing.T) {
 		reads := m.ask(smallReader, 0, 4000, 10, nil)
 		time.Sleep(3 * time.Second)
 		m.noise.Store(int64(time.Second))
+		m.crowded.Store(true)
 		m.lagging.Store(true)
 		time.Sleep(2 * time.Second)
 		m.noise.Store(0)
+		m.crowded.Store(false)
 		m.lagging.Store(false)
 		time.Sleep(time.Second)
 		early := reads.refused.Load()
-		if m.requests.Wait(); early == 0 || reads.refused.Load() > early || m.PacesReads() {
-			t.Errorf("%d reads were refused, %d of them in the stall; pacing is %t", reads.refused.Load(), early, m.PacesReads())
+		if m.requests.Wait(); early == 0 || reads.refused.Load() > early || m.Overloaded() {
+			t.Errorf("%d reads were refused, %d of them in the stall; overloaded is %t", reads.refused.Load(), early, m.Overloaded())
 		}
 	})
-}
-
-func TestRefusalsAreHeldLongOnlyIfThatCostsNoConnections(t *testing.T) {
-	const perSecond = 5000
-	for name, c := range map[string]struct {
-		connections func(hold time.Duration) int64
-		long        bool
-	}{
-		"a fixed pool":      {func(time.Duration) int64 { return 500 }, true},
-		"at their own pace": {func(hold time.Duration) int64 { return int64(perSecond * max(hold, 0).Seconds()) }, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			node := New(1, 1<<20)
-			h := &node.held
-			h.observe(false, c.connections(0), timing.Poll)
-			for range timing.Stuck / timing.Poll {
-				h.observe(true, c.connections(h.hold), timing.Poll)
-			}
-			h.release(true, 0)
-			var left atomic.Int64
-			for range 100 {
-				go func() {
-					node.HoldRefusal(time.Now())
-					left.Add(1)
-				}()
-			}
-			time.Sleep(briefHold / 5)
-			h.release(true, 10*refusalCost)
-			if synctest.Wait(); c.long && left.Load() != 0 || !c.long && left.Load() != 10 {
-				t.Errorf("%s: %d refusals have left", name, left.Load())
-			}
-			h.release(false, 0)
-		})
-	}
 }

@@ -10,51 +10,50 @@ import (
 )
 
 const (
-	// A lane is full when it holds leastPaced requests, and as much work as the rate allows in laneSpan. It then
+	// A lane is full when it holds leastPaced requests, and as much work as its allowance says. It then
 	// turns newcomers away at once, which costs far less than a wait, and is served newest first.
-	leastPaced, laneSpan = 16, timing.Beat
-	// No request waits longer than pacedPatience for its turn.
+	leastPaced = 16
+	// No request waits longer than pacedPatience for its turn. Until then a wait is cheaper than a refusal, as its connection brings no other request.
 	pacedPatience = timing.Fresh / 4
-	// So much of the rate may be saved up.
-	pacedBurst = timing.Beat / 2
-	// What another node has let in, and has made wait, may overdraw the bucket by so much of the rate.
-	relayedDebt = timing.Beat
 	// So much of the rate counts as lately when clients are compared.
 	pacedMemory = time.Second
-	// Without a limit, a pacer tells of each watchStep that is spent.
-	watchStep = 2 * time.Millisecond
 )
 
-// pacer limits the CPU that one kind of request may start, as a token bucket. It has
-// no limit until it is given one, and then costs a request only an atomic addition.
+// pacer limits the CPU that one kind of request may start, as a token bucket that is shared fairly among clients.
 //
 // Cost is estimated, and is charged as a request's size becomes known, so the bucket may go into debt.
-// Only the ratios of costs matter, since the Controller finds the rate by trial.
-// A pacer has no timer: while it has a limit, the Controller must keep calling pace.
+// A pacer has no timer: it calls refill when it is hungry, and the Controller then calls pace.
 type pacer struct {
-	watch   func()
-	limited atomic.Bool
+	refill  func()
+	limited atomic.Bool // if not, a request costs only an atomic addition
 	// In nanoseconds: all that was ever charged, and the part of that which ended in a refusal.
 	spent, wasted atomic.Int64
 
-	mu      sync.Mutex
-	rate    float64 // cores
-	credit  time.Duration
-	clients Fair[backlog]
-	// All requests that have come under a limit.
-	admitted, turnedAway int
-	shed                 time.Duration // the cost of those turned away
+	mu sync.Mutex
+	allowance
+	credit     time.Duration
+	clients    Fair[backlog]
+	turnedAway int  // ever
+	refused    bool // since the last call of pace
+}
+
+// allowance is what a pacer may do until its next turn.
+type allowance struct {
+	rate         float64       // the cores that it is sure of, or zero for no limit
+	earned, most time.Duration // what is added to its credit, and the most that it may have
+	queue        time.Duration // the work that fills a lane, or zero if none does
+	newestFirst  bool          // whose clients are the most likely to be there still
 }
 
 // usage is what a pacer has seen, ever or in one period.
 type usage struct {
-	spent, wasted, shed  time.Duration
-	admitted, turnedAway int
-	waiting              bool // some request is, at the end
+	spent, wasted time.Duration
+	turnedAway    int
+	waiting       bool // some request is, at the end
 }
 
 func (u usage) since(earlier usage) usage {
-	return usage{u.spent - earlier.spent, u.wasted - earlier.wasted, u.shed - earlier.shed, u.admitted - earlier.admitted, u.turnedAway - earlier.turnedAway, u.waiting}
+	return usage{u.spent - earlier.spent, u.wasted - earlier.wasted, u.turnedAway - earlier.turnedAway, u.waiting}
 }
 
 // binding reports whether the limit has held some request back.
@@ -65,23 +64,17 @@ func worth(cores float64, period time.Duration) time.Duration {
 	return time.Duration(cores * float64(period))
 }
 
-// spend counts a cost. The caller must not hold mu.
-func (p *pacer) spend(cost time.Duration) {
-	if total := time.Duration(p.spent.Add(int64(cost))); total%watchStep < cost {
-		p.watch()
-	}
-}
-
 // await reports whether a request may start, once it is its turn.
 func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 	if !p.limited.Load() {
-		p.spend(cost)
+		p.spent.Add(int64(cost))
 		return true
 	}
 	p.mu.Lock()
-	if p.rate == 0 || p.credit > 0 && p.clients.Next() == nil || f.Priority == Relayed && p.credit > -worth(p.rate, relayedDebt) {
+	// What another node has let in, and has made wait, may overdraw the bucket.
+	if p.rate == 0 || p.credit > 0 && p.clients.Next() == nil || f.Priority == Relayed && p.credit > -p.most {
 		p.admit(f, cost)
-		p.mu.Unlock()
+		p.unlock()
 		return true
 	}
 	if p.overflows(f) {
@@ -91,19 +84,26 @@ func (p *pacer) await(ctx context.Context, f Flow, cost time.Duration) bool {
 	w, l := &waiter{since: time.Now(), ctx: ctx, cost: cost, slot: make(chan time.Duration, 1)}, &p.clients.Wait(f.Client).Backlog[f.Priority]
 	l.overflowed = l.overflowed && len(l.waiters) > 0
 	l.waiters = append(l.waiters, w)
-	p.mu.Unlock()
+	p.unlock()
 	_, admitted := <-w.slot
 	return admitted
 }
 
-// sheds reports whether await would turn a flow's request away at once.
-func (p *pacer) sheds(f Flow) bool {
-	if !p.limited.Load() {
-		return false
+// unlock is called once credit has been spent, or a request has begun to wait.
+func (p *pacer) unlock() {
+	hungry := p.low()
+	if p.mu.Unlock(); hungry {
+		p.refill()
 	}
+}
+
+func (p *pacer) low() bool { return p.credit < p.most/2 || p.clients.Next() != nil }
+
+// hungry reports whether requests wait for credit, or soon will.
+func (p *pacer) hungry() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.overflows(f)
+	return p.low()
 }
 
 // overflows reports whether a flow's lane is full, and if so notes that a request is turned away.
@@ -113,32 +113,31 @@ func (p *pacer) overflows(f Flow) bool {
 		return false
 	}
 	l := &s.Backlog[f.Priority]
-	if len(l.waiters) < leastPaced || float64(len(l.waiters))*float64(l.waiters[0].cost) < p.rate*float64(laneSpan) {
+	if p.queue == 0 || len(l.waiters) < leastPaced || time.Duration(len(l.waiters))*l.waiters[0].cost < p.queue {
 		return false
 	}
 	l.overflowed = true
 	p.turnedAway++
-	p.shed += l.waiters[0].cost
+	p.refused = true
 	return true
 }
 
 func (p *pacer) admit(f Flow, cost time.Duration) {
-	p.admitted++
 	p.spent.Add(int64(cost))
 	p.debit(f, cost)
 }
 
 func (p *pacer) turnAway(w *waiter) {
 	p.turnedAway++
-	p.shed += w.cost
+	p.refused = true
 	close(w.slot)
 }
 
 // charge counts more work of a request that has started.
 func (p *pacer) charge(f Flow, cost time.Duration) {
-	if p.spend(cost); p.limited.Load() {
+	if p.spent.Add(int64(cost)); p.limited.Load() {
 		p.mu.Lock()
-		defer p.mu.Unlock()
+		defer p.unlock()
 		p.debit(f, cost)
 	}
 }
@@ -151,24 +150,23 @@ func (p *pacer) debit(f Flow, cost time.Duration) {
 	}
 }
 
-// pace sets the rate, or with zero lifts the limit, and if due starts as many waiters as have been earned.
+// pace starts as many waiters as have been earned, and reports whether any request has been refused since the last call.
 // It forgives a debt that would keep every waiter beyond its patience.
-func (p *pacer) pace(rate float64, earned time.Duration, due bool) {
-	if rate == 0 && !p.limited.Load() {
-		return
+func (p *pacer) pace(a allowance) (refused bool) {
+	if a.rate == 0 && !p.limited.Load() {
+		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.rate = rate
-	p.limited.Store(rate > 0)
-	p.credit = min(max(p.credit, -worth(rate, pacedPatience/2))+earned, max(worth(rate, pacedBurst), min(earned, worth(rate, timing.Poll))))
-	if !due && rate > 0 {
-		return
-	}
+	p.allowance = a
+	p.limited.Store(a.rate > 0)
+	p.credit = min(max(p.credit, -worth(a.rate, pacedPatience/2))+a.earned, a.most)
 	p.expire(time.Now())
-	if p.release(); rate == 0 {
+	if p.release(); a.rate == 0 {
 		p.clients = Fair[backlog]{}
 	}
+	refused, p.refused = p.refused, false
+	return refused
 }
 
 // expire turns away whoever has waited too long.
@@ -188,7 +186,7 @@ func (p *pacer) release() {
 		l, priority := s.Backlog.next()
 		if l == nil {
 			p.clients.Done(s)
-		} else if w := l.take(l.overflowed); w.ctx.Err() != nil {
+		} else if w := l.take(l.overflowed || p.newestFirst); w.ctx.Err() != nil {
 			p.turnAway(w)
 		} else {
 			p.admit(Flow{s.Client, priority}, w.cost)
@@ -201,5 +199,5 @@ func (p *pacer) release() {
 func (p *pacer) total() usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return usage{time.Duration(p.spent.Load()), time.Duration(p.wasted.Load()), p.shed, p.admitted, p.turnedAway, p.clients.Next() != nil}
+	return usage{time.Duration(p.spent.Load()), time.Duration(p.wasted.Load()), p.turnedAway, p.clients.Next() != nil}
 }

@@ -3,13 +3,15 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 const (
 	// Writes give way only at writeDelay, by when reads have.
 	writeDelay = 2 * starvedDelay
 	// Decoding events that the logs then refuse does no harm under wasteDelay.
-	wasteDelay = 2 * readDelay
+	wasteDelay = 2 * calmDelay
 	// In each sample the limit falls by one part in gainDivisor for each multiple of writeDelay that the delay is over, up to deepestCut.
 	// It grows by the part growth when it is all the cores, and faster the smaller it is, so that nodes which share cores come to equal limits.
 	growth                  = 0.012
@@ -20,7 +22,15 @@ const (
 	writeSlack = 1.2
 	// An idle limit stays for lingering, as clients that were told to wait come back together.
 	lingering = 4 * time.Second
+	// Writes that take under blamelessShare of the node's CPU time are not the cause of an overload.
+	blamelessShare = 0.15
+	// A limit begins at no more than surgeFactor times the rate before.
+	surgeFactor = 1.3
+	// So much of the limit may be saved up, and a client may have laneSpan of it waiting.
+	pacedBurst, laneSpan = timing.Beat / 2, timing.Beat
 )
+
+func blameless(s Sample) (cores float64) { return max(blamelessShare*s.Cores, leastRate) }
 
 // writeLimit keeps a node from decoding events which the logs will only refuse, and from
 // starving on very many small writes. How many events the region can take is for the logs to find.

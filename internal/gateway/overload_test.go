@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -168,10 +169,16 @@ func (s countedState) Read(cell event.Cell, end event.Second, into *replica.Read
 func starve(t *testing.T, n *node) {
 	var observing sync.WaitGroup
 	t.Cleanup(observing.Wait)
+	n.Admission.Observe(admission.Sample{Delay: time.Second, Lagging: true})
 	n.Admission.Charge(admission.Flow{Priority: admission.Read}, time.Second/10)
+	gone, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	if n.Admission.Admit(gone, admission.Flow{Priority: admission.Read}, 0) == nil {
+		t.Fatal("the flood has not begun")
+	}
 	observing.Go(func() {
 		for sleep(t.Context(), timing.Poll) {
-			n.Admission.Observe(admission.Sample{Delay: time.Second})
+			n.Admission.Observe(admission.Sample{Delay: time.Second, Lagging: true})
 		}
 	})
 }
@@ -234,17 +241,18 @@ func TestAFloodOfSingleReadsDoesNotShutOutShortListsFromTheSameAddress(t *testin
 	})
 }
 
-func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
+func TestAReadOnTheFastPathIsRefusedLikeAnyOtherWithinASecond(t *testing.T) {
 	inMadeUpTime(t, func(t *testing.T) {
 		w := newWorld(t)
 		n := w.nodes[0][1]
 		starve(t, n)
 		time.Sleep(time.Second / 2)
 		client := &http.Client{Transport: &http.Transport{DialContext: w.dial, MaxIdleConnsPerHost: 1000}}
-		var unparsed, sentFar atomic.Int64
+		var refused atomic.Int64
 		var asking sync.WaitGroup
 		for range 1000 {
 			asking.Go(func() {
+				start := time.Now()
 				res, err := client.Get(n.url + "/v1/cells/" + testCell.String())
 				if err != nil {
 					t.Error(err)
@@ -256,21 +264,16 @@ func TestAReadThatIsShedUnparsedIsRefusedLikeAnyOther(t *testing.T) {
 					return
 				}
 				seconds, _ := strconv.Atoi(res.Header.Get("Retry-After"))
-				if seconds > 1 {
-					sentFar.Add(1)
-				}
+				refused.Add(1)
 				if res.StatusCode != http.StatusTooManyRequests || seconds < 1 || seconds > 5 || res.Header.Get("Twinsurge-Reason") != why.Reason ||
-					why.Reason != "overloaded" || why.Message != admission.ErrTooManyReads.Message {
-					t.Error(res.Status, res.Header, why)
-				}
-				if res.Header.Get("Date") == "" {
-					unparsed.Add(1)
+					why.Reason != "overloaded" || why.Message != admission.ErrTooManyReads.Message || time.Since(start) >= time.Second {
+					t.Error(res.Status, res.Header, why, time.Since(start))
 				}
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if asking.Wait(); unparsed.Load() < 500 || sentFar.Load() < 250 {
-			t.Errorf("%d reads were refused unparsed, and %d for over a second", unparsed.Load(), sentFar.Load())
+		if asking.Wait(); refused.Load() < 500 {
+			t.Errorf("%d reads were refused", refused.Load())
 		}
 	})
 }
@@ -301,7 +304,7 @@ func TestEveryReadThatAStreamShedsIsRefusedOnceAndInCompany(t *testing.T) {
 				moments[time.Now()] = true
 			}
 		}
-		if stream.CloseResponse(); longest < 2 || longest > 5 {
+		if stream.CloseResponse(); longest < 1 || longest > 5 {
 			t.Errorf("readers were sent away for up to %d s", longest)
 		}
 		if time.Sleep(time.Second); len(ended) != reads || refused < reads/2 || len(moments) > refused/10 || n.Admission.Memory.Used() != 0 {

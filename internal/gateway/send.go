@@ -184,7 +184,9 @@ func (g *Gateway) appendHere(parts []forward.Part, done func([]forward.Receipt))
 	var answered atomic.Int32
 	for i, p := range parts {
 		// The log keeps the slice, and we may need ours for another node.
+		committed := g.Admission.Committing()
 		g.Log.Append(p.Shard, p.Client, slices.Clone(p.Spans), func(ack shard.Ack, err error) {
+			committed()
 			receipts[i] = forward.Receipt{Ack: ack, Refused: transport.RefusalOf(err)}
 			if int(answered.Add(1)) == len(parts) {
 				done(receipts)

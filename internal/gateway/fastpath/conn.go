@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -65,7 +66,6 @@ type conn struct {
 	response   response
 	bodyLeft   int64
 	remoteAddr string
-	address    admission.Client
 
 	readBy, writeBy deadline
 	repeats         int // requests in a row that the loop could have taken
@@ -102,7 +102,6 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 	ctx, hungUp := context.WithCancel(r.Context())
 	defer hungUp()
 	c.remoteAddr = r.RemoteAddr
-	c.address = admission.Address(r.RemoteAddr)
 	c.watch = time.AfterFunc(time.Hour, func() {
 		if _, err := c.in.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			hungUp()
@@ -116,19 +115,9 @@ func (c *conn) serve(r *http.Request, handler http.Handler) (unusual bool) {
 			c.socket.Close()
 		}
 	})()
-	for refused := c.shedParsed(r); handler != nil; refused = false {
-		if !refused {
-			if r = r.WithContext(ctx); !c.answer(r, handler) || !c.lendIfBusy(r) {
-				return false
-			}
-		}
-		if !c.awaitRequest() {
+	for handler != nil {
+		if r = r.WithContext(ctx); !c.answer(r, handler) || !c.lendIfBusy(r) || !c.awaitRequest() {
 			return false
-		}
-		for c.shed() {
-			if !c.awaitRequest() {
-				return false
-			}
 		}
 		r, handler = c.readHead()
 	}
@@ -195,6 +184,16 @@ func (c *conn) awaitRequest() bool {
 		next, err = c.in.Peek(1)
 	}
 	return c.idle.Swap(false) && err == nil
+}
+
+// peekHead returns the next request's head, or nil if not all of that has come.
+func (c *conn) peekHead() []byte {
+	const end = "\r\n\r\n"
+	buffered, _ := c.in.Peek(c.in.Buffered())
+	if i := bytes.Index(buffered, []byte(end)); i >= 0 {
+		return buffered[:i+len(end)]
+	}
+	return nil
 }
 
 // readHead takes a request's head if all of that has come, and the request is for the fast path. Otherwise it takes nothing.

@@ -22,7 +22,6 @@ type Router func(method, path string) http.Handler
 type Server struct {
 	*http.Server
 	route     Router
-	shedder   Shedder
 	loop      *loop // nil without a Batcher
 	connState func(net.Conn, http.ConnState)
 
@@ -35,8 +34,8 @@ type Server struct {
 
 // New takes over a server that has yet to start. That must have its timeouts, ConnContext
 // and ConnState set. To those hooks, a connection that returns to net/http is closed and then new.
-func New(server *http.Server, route Router, shedder Shedder) *Server {
-	s := &Server{Server: server, route: route, shedder: shedder, connState: server.ConnState}
+func New(server *http.Server, route Router) *Server {
+	s := &Server{Server: server, route: route, connState: server.ConnState}
 	s.closing, s.close = context.WithCancel(context.Background())
 	s.draining, s.drain = context.WithCancel(s.closing)
 	slow, connContext := server.Handler, server.ConnContext

@@ -15,17 +15,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/twinsurge/twinsurge/internal/admission"
 )
 
-// rig is a server whose fast routes begin with /fast. It sheds /fast/shed for the token "flood".
+// rig is a server whose fast routes begin with /fast. It refuses /fast/shed for the token "flood".
 type rig struct {
 	*httptest.Server
-	fast                *Server
-	quick, shed, opened atomic.Int64
-	waiting, release    chan struct{}
-	gone                chan struct{}
+	fast             *Server
+	quick, opened    atomic.Int64
+	waiting, release chan struct{}
+	gone             chan struct{}
 }
 
 func newRig(t *testing.T, withFastPath bool) *rig {
@@ -44,7 +42,7 @@ func newRig(t *testing.T, withFastPath bool) *rig {
 			return r
 		}
 		return nil
-	}, r)
+	})
 	t.Cleanup(func() { r.fast.Close() })
 	return r
 }
@@ -74,16 +72,6 @@ func (r *rig) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	answer := fmt.Sprint(req.Method, req.Host, req.URL, req.Header, string(body), req.RemoteAddr != "")
 	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
 	io.WriteString(w, answer)
-}
-
-func (*rig) Shedding() bool { return true }
-
-func (r *rig) Shed(_ admission.Client, target, authorization string, _ time.Time) []byte {
-	if target != "/fast/shed" || authorization != "flood" {
-		return nil
-	}
-	r.shed.Add(1)
-	return []byte("HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n")
 }
 
 func (r *rig) dial(t *testing.T) net.Conn {
@@ -152,8 +140,8 @@ func TestAnySequenceOfRequestsIsAnsweredAsNetHTTPDoes(t *testing.T) {
 			t.Fatalf("got  %.80q\nwant %.80q", got, want)
 		}
 	}
-	if fast.quick.Load() == 0 || fast.shed.Load() == 0 {
-		t.Errorf("%d requests took the fast path, and %d were shed", fast.quick.Load(), fast.shed.Load())
+	if fast.quick.Load() == 0 {
+		t.Error("no request took the fast path")
 	}
 	for start := time.Now(); fast.opened.Load() != 0; time.Sleep(time.Millisecond) {
 		if time.Since(start) > time.Minute {

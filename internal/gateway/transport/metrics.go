@@ -23,9 +23,9 @@ func (p *Port) newMeters() meters {
 	}
 	gauge("twinsurge_requests_held_bytes", "Memory charged to requests in flight.", p.Admission.Memory.Used)
 	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", p.Admission.Memory.Limit)
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_scheduling_delay_seconds", Help: "How long a goroutine waits to run: the node's signal of overload."},
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_scheduling_delay_seconds", Help: "How long a goroutine waits to run."},
 		func() float64 { delay, _, _ := p.Admission.Limits(); return delay.Seconds() })
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 while there is no limit."},
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 unless the cores are full and events are behind."},
 		func() float64 { _, reads, _ := p.Admission.Limits(); return reads })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_write_limit_cores", Help: "The same for writes, which are limited only after reads."},
 		func() float64 { _, _, writes := p.Admission.Limits(); return writes })
@@ -52,11 +52,6 @@ func (p *Port) newMeters() meters {
 			Help:    "Time from a request's headers to its answer, for those that succeeded. Streams are left out.",
 			Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5}}, []string{"method"}),
 	}
-}
-
-// shed returns the function that records a request which is refused before it has a visit.
-func (m meters) shed(method string) func() {
-	return m.requests.WithLabelValues(method, string(refusal.Overloaded)).Inc
 }
 
 // observer returns the function that records each of a method's requests.

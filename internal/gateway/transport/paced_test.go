@@ -23,7 +23,7 @@ func TestAStarvedNodeShedsTheStreamsOfTheClientThatHasTheMost(t *testing.T) {
 		tasks.Go(func() {
 			for range 100 {
 				time.Sleep(timing.Poll)
-				d.port.Admission.Observe(admission.Sample{Delay: time.Second, Cores: 1})
+				d.port.Admission.Observe(admission.Sample{Delay: time.Second, Cores: 1, Lagging: true})
 			}
 		})
 		var greedyWrites, modestWrites, ended atomic.Int64

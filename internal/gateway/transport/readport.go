@@ -40,8 +40,10 @@ func (p *Port) ReadServer(handler http.Handler) *fastpath.Server {
 	return p.server(handler, p.holdings.acceptedReader)
 }
 
-// LimitReaders leaves new connections unread, in the kernel's backlog, while the read port is full.
-func (p *Port) LimitReaders(l net.Listener) net.Listener { return readListener{l, p} }
+// LimitReaders leaves new connections unread, in the kernel's backlog, while the read port is full or reads are waiting.
+func (p *Port) LimitReaders(l net.Listener) net.Listener {
+	return readListener{p.Admission.Pace(l, nil), p}
+}
 
 type readListener struct {
 	net.Listener

@@ -53,7 +53,7 @@ func (p *Port) server(handler http.Handler, accepted func(context.Context, net.C
 		ErrorLog:          slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: SlowClientLimit,
 			SendPingTimeout: longestQuiet, PingTimeout: IdleClientLimit},
-	}, p.fastRoutes(), p.newShedder())
+	}, p.fastRoutes())
 	if p.Singles != nil {
 		server.Batch(p.singles)
 	}

@@ -44,7 +44,6 @@ var (
 type streamed struct {
 	serve       framedHandler
 	answerField protowire.Number
-	countShed   func() // nil unless the method reads one cell
 }
 
 // ServeStream mounts a method whose messages each wrap a request of a unary method that is
@@ -53,11 +52,7 @@ func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.S
 	carried := map[protowire.Number]streamed{}
 	for unary, serve := range p.framed {
 		if in := fieldOfType(method.Input(), unary.Input()); in != nil {
-			one := streamed{serve: serve, answerField: fieldOfType(method.Output(), unary.Output()).Number()}
-			if unary.Input().Fields().ByName("cell") != nil {
-				one.countShed = p.meters.shed(string(unary.Name()))
-			}
-			carried[in.Number()] = one
+			carried[in.Number()] = streamed{serve: serve, answerField: fieldOfType(method.Output(), unary.Output()).Number()}
 		}
 	}
 	handler := connect.NewBidiStreamHandler(Procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
@@ -196,9 +191,6 @@ func (s *stream) receive() error {
 		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + BytesPerVisit/2}
 		call.Reset(in.request)
 		s.visit.nextMessage(call.held)
-		if s.sheds(call) {
-			continue
-		}
 		select {
 		case s.next <- call:
 		default:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
-	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
@@ -23,22 +22,6 @@ type shedCalls struct {
 type shedCall struct {
 	*streamCall
 	why *apiv1.Refusal
-}
-
-// sheds refuses the excess of single reads as their door would, but with no worker and no visit.
-func (s *stream) sheds(call *streamCall) bool {
-	if call.method.countShed == nil {
-		return false
-	}
-	flow, now := admission.Flow{Client: s.visit.Client, Priority: admission.SmallRead}, time.Now()
-	shed := s.visit.port.Admission.Shed(flow, now)
-	if shed {
-		call.method.countShed()
-		refused := admission.Backoffs[s.visit.port.Admission.Backoff()]
-		s.refuseSoon(shedCall{call, refusalMessage(refused, retryAfter(refused))})
-		time.Sleep(s.visit.port.Admission.Owe(flow, refused, admission.Cost{Arrived: now}, now))
-	}
-	return shed
 }
 
 // refuseSoon takes a call over. The call keeps its slot and its memory until the refusal is written.

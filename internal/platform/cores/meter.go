@@ -21,7 +21,8 @@ type Meter struct {
 	mu    sync.Mutex
 	at    time.Time
 	last  usage
-	share float64
+	// The share in the last span, and its moving average.
+	recent, share float64
 }
 
 // usage is in seconds since some time.
@@ -38,14 +39,26 @@ func NewMeter(cores float64) *Meter {
 // Busy returns the share that was lately in use: of the cores that
 // the process may run on, by anyone, or if that is more, of its quota.
 func (m *Meter) Busy() float64 {
+	_, share := m.measure()
+	return share
+}
+
+// BusyNow is Busy over only the last quarter of a second, or since the last call if that is longer ago.
+func (m *Meter) BusyNow() float64 {
+	recent, _ := m.measure()
+	return recent
+}
+
+func (m *Meter) measure() (recent, share float64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := time.Now(); now.Sub(m.at) >= meterSpan {
 		u, span := readUsage(), now.Sub(m.at).Seconds()
-		m.share += (u.shareSince(m.last, m.cores*span) - m.share) * min(span/meterMemory.Seconds(), 1)
+		m.recent = u.shareSince(m.last, m.cores*span)
+		m.share += (m.recent - m.share) * min(span/meterMemory.Seconds(), 1)
 		m.at, m.last = now, u
 	}
-	return m.share
+	return m.recent, m.share
 }
 
 func (u usage) shareSince(last usage, quota float64) float64 {

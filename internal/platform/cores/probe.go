@@ -6,29 +6,24 @@ import (
 	"time"
 )
 
-// Prober measures how long a packet waits for the goroutine that reads it.
+// Prober tells when the work that is ready to run has had its turn.
 //
 // A timer alone would not show that: Go runs what a timer wakes ahead of its queue, and looks at the
 // network only when it has nothing else to do. So the timer writes to a pipe, which waits in line with the sockets.
 type Prober struct {
 	in, out *os.File
-	probes  chan probe
-}
-
-type probe struct {
-	due    time.Time
-	report func(delay time.Duration)
+	probes  chan func()
 }
 
 // NewProber returns a prober, which reports only while Run does.
 func NewProber() (*Prober, error) {
 	in, out, err := os.Pipe()
-	return &Prober{in: in, out: out, probes: make(chan probe, 1)}, err
+	return &Prober{in: in, out: out, probes: make(chan func(), 1)}, err
 }
 
-// Probe measures the delay after a gap. The next call must wait until report has begun.
-func (p *Prober) Probe(gap time.Duration, report func(delay time.Duration)) {
-	p.probes <- probe{time.Now().Add(gap), report}
+// Probe has report called after a gap and a turn. The next call must wait until report has begun.
+func (p *Prober) Probe(gap time.Duration, report func()) {
+	p.probes <- report
 	time.AfterFunc(gap, func() { p.out.Write([]byte{0}) })
 }
 
@@ -40,7 +35,7 @@ func (p *Prober) Run(ctx context.Context) {
 		if _, err := p.in.Read(signal); err != nil {
 			return
 		}
-		next := <-p.probes
-		next.report(time.Since(next.due))
+		report := <-p.probes
+		report()
 	}
 }

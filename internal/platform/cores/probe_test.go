@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestAProbeCountsTheWaitForItsReaderAndNotItsGap(t *testing.T) {
+func TestAProbeWaitsForItsGapAndItsReader(t *testing.T) {
 	const gap, wait = 20 * time.Millisecond, 30 * time.Millisecond
 	p, err := NewProber()
 	if err != nil {
@@ -14,11 +14,14 @@ func TestAProbeCountsTheWaitForItsReaderAndNotItsGap(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	start := time.Now()
-	p.Probe(gap, func(delay time.Duration) {
-		if delay < wait || delay > time.Since(start)-gap {
-			t.Errorf("a delay of %v, %v after the call", delay, time.Since(start))
-		}
-		p.Probe(0, func(time.Duration) { stop() })
+	p.Probe(gap, func() {
+		first := time.Since(start)
+		p.Probe(gap, func() {
+			if second := time.Since(start) - first; first < gap+wait || second < gap {
+				t.Errorf("the probes took %v and %v", first, second)
+			}
+			stop()
+		})
 	})
 	time.Sleep(gap + wait)
 	p.Run(ctx)
