@@ -160,7 +160,7 @@ func (p *pacer) pace(a allowance) (refused bool) {
 	defer p.mu.Unlock()
 	p.allowance = a
 	p.limited.Store(a.rate > 0)
-	p.credit = min(max(p.credit, -worth(a.rate, pacedPatience/2))+a.earned, a.most)
+	p.credit = min(max(p.credit, -a.most-worth(a.rate, pacedPatience/2))+a.earned, a.most)
 	p.expire(time.Now())
 	if p.release(); a.rate == 0 {
 		p.clients = Fair[backlog]{}

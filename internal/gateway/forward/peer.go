@@ -31,6 +31,8 @@ const (
 
 	// Each call takes a connection, so a client that waited for one would wait behind a flooder.
 	MaxCalls, MaxSharedCalls = 512, 256
+	// While a node leaves shared calls unanswered, they leave up to crowdedGap apart, and so carry more reads each.
+	crowdedGap = 10 * time.Millisecond
 
 	// MaxRelayBytes leaves room for the largest Send, cut into spans.
 	MaxRelayBytes = 2 * schema.MaxSendBytes
@@ -97,6 +99,7 @@ func (ps *Peers) newPeer(region event.Region, name, addr string) *Peer {
 	p.Reads.Gap, p.Reads.Max, p.Quotes.Gap, p.Quotes.Max = gap, MaxBatch, gap, MaxBatch
 	p.Reads.Call = func(qs []Query) ([]Reading, error) { return p.Read("", qs, 0, timing.Silence) }
 	p.Quotes.Call = p.Quote
+	p.Reads.LongestGap, p.Quotes.LongestGap = crowdedGap, crowdedGap
 	p.Reads.OnBeat = true
 	p.Quotes.OnBeat = true
 	return p

@@ -18,9 +18,9 @@ const (
 type Meter struct {
 	cores float64
 
-	mu    sync.Mutex
-	at    time.Time
-	last  usage
+	mu   sync.Mutex
+	at   time.Time
+	last usage
 	// The share in the last span, and its moving average.
 	recent, share float64
 }
