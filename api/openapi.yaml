@@ -1404,6 +1404,8 @@ components:
                 void_ms:
                     type: string
                     description: As in Multiplier.
+                label:
+                    type: string
             description: Publications of one owner.
         MoveZoneRequest:
             type: object
@@ -1499,6 +1501,14 @@ components:
                 unconfirmed_region:
                     type: string
                     description: Only in a stream, in a message with no cell. The stream can give no price of some cells that this region owns.
+                label:
+                    type: string
+                    description: |-
+                        That of the cell's rule or arm. In a read it is the one in force at as_of_ms, or at at_ms, even if the price has not moved
+                         since an earlier one. In a stream or a list from the history it is the one that the publication was made under.
+                published_label:
+                    type: string
+                    description: Only in a read, and only if the publication was made under another label than the one in force.
         NodeStatus:
             type: object
             properties:
@@ -2029,6 +2039,16 @@ components:
                         A floor for every cell of the areas, also one that has had no event. It is reached by steps, and a cap beats it.
                          It needs areas, and those of all a policy's floors may hold 100,000 cells.
                     format: double
+                from_ms:
+                    type: string
+                    description: The rule matches only from from_ms, and before until_ms. That must change no cell's smoothing.
+                until_ms:
+                    type: string
+                label:
+                    type: string
+                    description: Up to 64 bytes of text, which the rule's multipliers carry.
+                switchback:
+                    $ref: '#/components/schemas/Switchback'
             description: What a rule leaves out is the cluster's default, which its --price- flags gave.
         ScanHistoryResponse:
             type: object
@@ -2657,6 +2677,59 @@ components:
                     type: number
                     format: double
             description: A kind of event, or a signal, that has stopped or fallen sharply while others go on.
+        Switchback:
+            type: object
+            properties:
+                every_ms:
+                    type: string
+                    description: At least 1,000.
+                seed:
+                    type: string
+                arms:
+                    type: array
+                    items:
+                        $ref: '#/components/schemas/Switchback_Arm'
+                    description: At most 32.
+            description: |-
+                Switchback gives its rule one of its arms in each slot of time. Slot N begins at N times every_ms in Unix time.
+                 Its arm is the first 8 bytes of the SHA-256 of the text "SEED:N", as a big-endian number, modulo the number of arms.
+        Switchback_Arm:
+            type: object
+            properties:
+                label:
+                    type: string
+                    description: It is needed. Arms may share one.
+                max:
+                    type: number
+                    format: double
+                step:
+                    type: number
+                    format: double
+                weights:
+                    type: array
+                    items:
+                        type: integer
+                        format: uint32
+                cushion:
+                    type: integer
+                    format: uint32
+                target:
+                    type: string
+                    description: An empty one goes back to weights and cushion.
+                deadband:
+                    type: number
+                    format: double
+                smoothing:
+                    type: number
+                    description: It may only repeat the rule's.
+                    format: double
+                tick:
+                    type: number
+                    format: double
+                min:
+                    type: number
+                    format: double
+            description: What an arm gives takes the place of its rule's field.
         TakeBackRequest:
             type: object
             properties:

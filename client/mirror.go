@@ -36,9 +36,10 @@ type Mirror struct {
 	// area is nil until a node has said which cells it has. Every price that the Client reads is checked against it, so it takes no lock.
 	area atomic.Pointer[event.Area]
 
-	mu     sync.RWMutex
-	prices map[Cell]mirrored
-	owners []owner
+	mu      sync.RWMutex
+	prices  map[Cell]mirrored
+	owners  []owner
+	numbers map[owner]uint32 // their places
 	// unread has the cells that the Client knows of as surging, and that the present stream has not named.
 	// Only a read can tell whether such a surge ended before the snapshot.
 	unread map[Cell]struct{}
@@ -70,16 +71,17 @@ type mirrored struct {
 	stream                      uint32 // the last that is known to bring the cell's changes
 }
 
-type owner struct{ region, node string }
+// owner is who made a publication, and under which label.
+type owner struct{ region, node, label string }
 
 // pinned, as mirrored.rises, keeps a price at its own watermark.
 const pinned = math.MaxUint32
 
 func newMirror(c *Client, o MirrorOptions) *Mirror {
-	return &Mirror{client: c, options: o, prices: map[Cell]mirrored{}, unread: map[Cell]struct{}{}, owners: []owner{{}}, toldAt: time.Now()}
+	return &Mirror{client: c, options: o, prices: map[Cell]mirrored{}, unread: map[Cell]struct{}{}, owners: []owner{{}}, numbers: map[owner]uint32{{}: 0}, toldAt: time.Now()}
 }
 
-// Multiplier returns a cell's price without a call. It has no Inputs and no AsOfMs. A cell that
+// Multiplier returns a cell's price without a call. It has no Inputs and no AsOfMs, and its Label is that of its publication. A cell that
 // has been at 1.0 for as long as the Mirror has known it has no owner, and its epoch and version are zero.
 //
 // It fails with ErrStale, or with Invalid for a cell that is outside the area or of another product.
@@ -190,7 +192,8 @@ func (m *Mirror) present(cell Cell, now Millis) (*apiv1.Multiplier, error) {
 	}
 	price := &apiv1.Multiplier{Cell: cell.String(), Product: m.client.productOf(cell), Multiplier: p.value.Float(), Previous: p.previous.Float(),
 		Demand: p.demand, Supply: p.supply, Epoch: p.epoch, Version: p.version, OwnerRegion: m.owners[p.owner].region, OwnerNode: m.owners[p.owner].node,
-		PublishedMs: int64(p.published), WatermarkMs: int64(watermark), Partial: now-watermark >= timing.Partial, PolicyVersion: p.policy}
+		PublishedMs: int64(p.published), WatermarkMs: int64(watermark), Partial: now-watermark >= timing.Partial, PolicyVersion: p.policy,
+		Label: m.owners[p.owner].label}
 	if p.cap != 0 {
 		price.Cap = fmt.Sprintf("%016x", p.cap)
 	}
@@ -198,12 +201,12 @@ func (m *Mirror) present(cell Cell, now Millis) (*apiv1.Multiplier, error) {
 }
 
 func (m *Mirror) number(o owner) uint32 {
-	i := slices.Index(m.owners, o)
-	if i < 0 {
-		i = len(m.owners)
-		m.owners = append(m.owners, o)
+	i, known := m.numbers[o]
+	if !known {
+		i, m.owners = uint32(len(m.owners)), append(m.owners, o)
+		m.numbers[o] = i
 	}
-	return uint32(i)
+	return i
 }
 
 // keep stores a publication, unless a later one is known. followed says that the present stream will bring whatever comes after it.
@@ -246,8 +249,9 @@ func (m *Mirror) hear(cell Cell, given *apiv1.Multiplier) {
 
 func (m *Mirror) mirroredOf(given *apiv1.Multiplier) mirrored {
 	capID, _ := strconv.ParseUint(given.Cap, 16, 64) // zero if there is none
+	label := *cmp.Or(given.PublishedLabel, &given.Label)
 	return mirrored{stamp: stamp{given.Epoch, given.Version}, demand: given.Demand, supply: given.Supply, policy: given.PolicyVersion, cap: capID,
-		published: Millis(given.PublishedMs), watermark: Millis(given.WatermarkMs), owner: m.number(owner{given.OwnerRegion, given.OwnerNode}),
+		published: Millis(given.PublishedMs), watermark: Millis(given.WatermarkMs), owner: m.number(owner{given.OwnerRegion, given.OwnerNode, label}),
 		value: rule.Hundredths(math.Round(given.Multiplier * 100)), previous: rule.Hundredths(math.Round(given.Previous * 100))}
 }
 
@@ -305,7 +309,7 @@ func (m *Mirror) apply(u *apiv1.MirrorUpdate) (rose bool, _ error) {
 
 // applyStep reads rows as docs/formats/mirror.md has them.
 func (m *Mirror) applyStep(step *apiv1.MirrorUpdate_Step) error {
-	from := m.number(owner{step.OwnerRegion, step.OwnerNode})
+	from := m.number(owner{step.OwnerRegion, step.OwnerNode, step.GetLabel()})
 	var row [10]uint64
 	for rest := step.Rows; len(rest) > 0; {
 		for i := range row {

@@ -118,7 +118,7 @@ func (c *Client) relayReads(ctx context.Context, cells []Cell, yield func(*apiv1
 			// A slow read's parts differ in age, which only their dates tell.
 			case time.Since(ended) > surgeLasts, ended.Sub(began) > surgeLasts && len(cells) > 1 && isOldSurge(p.Multiplier, p.AsOfMs):
 				aged = append(aged, cells[i])
-			case c.admit(cells[i], p.Multiplier) && !yield(p.Multiplier, nil):
+			case c.admit(cells[i], p.Multiplier) && !yield(p.AsPublished(), nil):
 				return nil, false
 			}
 		}

@@ -193,7 +193,8 @@ func TestVersion5KeepsItsTenthsAndItsMirrorsNeverRound(t *testing.T) {
 	eventually(t, "the east is resumed", func() error {
 		return execute("", "region", "resume", east, "--latest-disks", "--yes", "--addr", c.any(east)).err
 	})
-	for _, change := range [][3]string{{http.MethodPost, "/v1/caps", `{"max": 1.25}`}, {http.MethodPut, "/v1/policy", `{"rules": [{"tick": 0.5}]}`}} {
+	for _, change := range [][3]string{{http.MethodPost, "/v1/caps", `{"max": 1.25}`}, {http.MethodPut, "/v1/policy", `{"rules": [{"tick": 0.5}]}`},
+		{http.MethodPut, "/v1/policy", `{"rules": [{"label": "control"}]}`}} {
 		contains(t, fmt.Sprint(c.steer(east, change[0], change[1], change[2], new(any))), "west was last heard running version 5")
 	}
 	must(t, c.steer(east, http.MethodPost, "/v1/caps", `{"max": 1.6}`, new(priceCap)))

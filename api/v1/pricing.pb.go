@@ -494,7 +494,13 @@ type Rule struct {
 	Tick *float64 `protobuf:"fixed64,10,opt,name=tick,proto3,oneof" json:"tick,omitempty"`
 	// A floor for every cell of the areas, also one that has had no event. It is reached by steps, and a cap beats it.
 	// It needs areas, and those of all a policy's floors may hold 100,000 cells.
-	Min           *float64 `protobuf:"fixed64,11,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Min *float64 `protobuf:"fixed64,11,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	// The rule matches only from from_ms, and before until_ms. That must change no cell's smoothing.
+	FromMs  *int64 `protobuf:"varint,12,opt,name=from_ms,json=fromMs,proto3,oneof" json:"from_ms,omitempty"`
+	UntilMs *int64 `protobuf:"varint,13,opt,name=until_ms,json=untilMs,proto3,oneof" json:"until_ms,omitempty"`
+	// Up to 64 bytes of text, which the rule's multipliers carry.
+	Label         *string     `protobuf:"bytes,14,opt,name=label,proto3,oneof" json:"label,omitempty"`
+	Switchback    *Switchback `protobuf:"bytes,15,opt,name=switchback,proto3" json:"switchback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +612,98 @@ func (x *Rule) GetMin() float64 {
 	return 0
 }
 
+func (x *Rule) GetFromMs() int64 {
+	if x != nil && x.FromMs != nil {
+		return *x.FromMs
+	}
+	return 0
+}
+
+func (x *Rule) GetUntilMs() int64 {
+	if x != nil && x.UntilMs != nil {
+		return *x.UntilMs
+	}
+	return 0
+}
+
+func (x *Rule) GetLabel() string {
+	if x != nil && x.Label != nil {
+		return *x.Label
+	}
+	return ""
+}
+
+func (x *Rule) GetSwitchback() *Switchback {
+	if x != nil {
+		return x.Switchback
+	}
+	return nil
+}
+
+// Switchback gives its rule one of its arms in each slot of time. Slot N begins at N times every_ms in Unix time.
+// Its arm is the first 8 bytes of the SHA-256 of the text "SEED:N", as a big-endian number, modulo the number of arms.
+type Switchback struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least 1,000.
+	EveryMs int64  `protobuf:"varint,1,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
+	Seed    uint64 `protobuf:"varint,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// At most 32.
+	Arms          []*Switchback_Arm `protobuf:"bytes,3,rep,name=arms,proto3" json:"arms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Switchback) Reset() {
+	*x = Switchback{}
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Switchback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Switchback) ProtoMessage() {}
+
+func (x *Switchback) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Switchback.ProtoReflect.Descriptor instead.
+func (*Switchback) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Switchback) GetEveryMs() int64 {
+	if x != nil {
+		return x.EveryMs
+	}
+	return 0
+}
+
+func (x *Switchback) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *Switchback) GetArms() []*Switchback_Arm {
+	if x != nil {
+		return x.Arms
+	}
+	return nil
+}
+
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero until a policy has been put. A later one has a higher version, and no two share one.
@@ -628,7 +726,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +738,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[7]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +751,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{7}
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Policy) GetVersion() uint64 {
@@ -729,7 +827,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +839,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[8]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +852,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{8}
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetPolicyRequest) GetVersion() uint64 {
@@ -781,7 +879,7 @@ type PutPolicyRequest struct {
 
 func (x *PutPolicyRequest) Reset() {
 	*x = PutPolicyRequest{}
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +891,7 @@ func (x *PutPolicyRequest) String() string {
 func (*PutPolicyRequest) ProtoMessage() {}
 
 func (x *PutPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[9]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +904,7 @@ func (x *PutPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPolicyRequest.ProtoReflect.Descriptor instead.
 func (*PutPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{9}
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutPolicyRequest) GetIfVersion() uint64 {
@@ -852,7 +950,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +962,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[10]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +975,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{10}
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{11}
 }
 
 type ListPoliciesResponse struct {
@@ -891,7 +989,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1001,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_v1_pricing_proto_msgTypes[11]
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1014,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{11}
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -931,6 +1029,126 @@ func (x *ListPoliciesResponse) GetTruncated() bool {
 		return *x.Truncated
 	}
 	return false
+}
+
+// What an arm gives takes the place of its rule's field.
+type Switchback_Arm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is needed. Arms may share one.
+	Label   string   `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	Max     *float64 `protobuf:"fixed64,2,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Step    *float64 `protobuf:"fixed64,3,opt,name=step,proto3,oneof" json:"step,omitempty"`
+	Weights []uint32 `protobuf:"varint,4,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	Cushion *uint32  `protobuf:"varint,5,opt,name=cushion,proto3,oneof" json:"cushion,omitempty"`
+	// An empty one goes back to weights and cushion.
+	Target   *string  `protobuf:"bytes,6,opt,name=target,proto3,oneof" json:"target,omitempty"`
+	Deadband *float64 `protobuf:"fixed64,7,opt,name=deadband,proto3,oneof" json:"deadband,omitempty"`
+	// It may only repeat the rule's.
+	Smoothing     *float64 `protobuf:"fixed64,9,opt,name=smoothing,proto3,oneof" json:"smoothing,omitempty"`
+	Tick          *float64 `protobuf:"fixed64,10,opt,name=tick,proto3,oneof" json:"tick,omitempty"`
+	Min           *float64 `protobuf:"fixed64,11,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Switchback_Arm) Reset() {
+	*x = Switchback_Arm{}
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Switchback_Arm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Switchback_Arm) ProtoMessage() {}
+
+func (x *Switchback_Arm) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_v1_pricing_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Switchback_Arm.ProtoReflect.Descriptor instead.
+func (*Switchback_Arm) Descriptor() ([]byte, []int) {
+	return file_twinsurge_v1_pricing_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Switchback_Arm) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Switchback_Arm) GetMax() float64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetStep() float64 {
+	if x != nil && x.Step != nil {
+		return *x.Step
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetWeights() []uint32 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *Switchback_Arm) GetCushion() uint32 {
+	if x != nil && x.Cushion != nil {
+		return *x.Cushion
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetTarget() string {
+	if x != nil && x.Target != nil {
+		return *x.Target
+	}
+	return ""
+}
+
+func (x *Switchback_Arm) GetDeadband() float64 {
+	if x != nil && x.Deadband != nil {
+		return *x.Deadband
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetSmoothing() float64 {
+	if x != nil && x.Smoothing != nil {
+		return *x.Smoothing
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetTick() float64 {
+	if x != nil && x.Tick != nil {
+		return *x.Tick
+	}
+	return 0
+}
+
+func (x *Switchback_Arm) GetMin() float64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
 }
 
 var File_twinsurge_v1_pricing_proto protoreflect.FileDescriptor
@@ -975,7 +1193,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\x84\x03\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xba\x04\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -985,6 +1203,44 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
 	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01\x12\x18\n" +
 	"\aproduct\x18\b \x01(\tR\aproduct\x12!\n" +
+	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01\x12\x17\n" +
+	"\x04tick\x18\n" +
+	" \x01(\x01H\x06R\x04tick\x88\x01\x01\x12\x15\n" +
+	"\x03min\x18\v \x01(\x01H\aR\x03min\x88\x01\x01\x12\x1c\n" +
+	"\afrom_ms\x18\f \x01(\x03H\bR\x06fromMs\x88\x01\x01\x12\x1e\n" +
+	"\buntil_ms\x18\r \x01(\x03H\tR\auntilMs\x88\x01\x01\x12\x19\n" +
+	"\x05label\x18\x0e \x01(\tH\n" +
+	"R\x05label\x88\x01\x01\x128\n" +
+	"\n" +
+	"switchback\x18\x0f \x01(\v2\x18.twinsurge.v1.SwitchbackR\n" +
+	"switchbackB\x06\n" +
+	"\x04_maxB\a\n" +
+	"\x05_stepB\n" +
+	"\n" +
+	"\b_cushionB\t\n" +
+	"\a_targetB\v\n" +
+	"\t_deadbandB\f\n" +
+	"\n" +
+	"_smoothingB\a\n" +
+	"\x05_tickB\x06\n" +
+	"\x04_minB\n" +
+	"\n" +
+	"\b_from_msB\v\n" +
+	"\t_until_msB\b\n" +
+	"\x06_label\"\xd9\x03\n" +
+	"\n" +
+	"Switchback\x12\x19\n" +
+	"\bevery_ms\x18\x01 \x01(\x03R\aeveryMs\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x04R\x04seed\x120\n" +
+	"\x04arms\x18\x03 \x03(\v2\x1c.twinsurge.v1.Switchback.ArmR\x04arms\x1a\xe9\x02\n" +
+	"\x03Arm\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x15\n" +
+	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
+	"\x04step\x18\x03 \x01(\x01H\x01R\x04step\x88\x01\x01\x12\x18\n" +
+	"\aweights\x18\x04 \x03(\rR\aweights\x12\x1d\n" +
+	"\acushion\x18\x05 \x01(\rH\x02R\acushion\x88\x01\x01\x12\x1b\n" +
+	"\x06target\x18\x06 \x01(\tH\x03R\x06target\x88\x01\x01\x12\x1f\n" +
+	"\bdeadband\x18\a \x01(\x01H\x04R\bdeadband\x88\x01\x01\x12!\n" +
 	"\tsmoothing\x18\t \x01(\x01H\x05R\tsmoothing\x88\x01\x01\x12\x17\n" +
 	"\x04tick\x18\n" +
 	" \x01(\x01H\x06R\x04tick\x88\x01\x01\x12\x15\n" +
@@ -1054,7 +1310,7 @@ func file_twinsurge_v1_pricing_proto_rawDescGZIP() []byte {
 	return file_twinsurge_v1_pricing_proto_rawDescData
 }
 
-var file_twinsurge_v1_pricing_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinsurge_v1_pricing_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinsurge_v1_pricing_proto_goTypes = []any{
 	(*SetCapRequest)(nil),        // 0: twinsurge.v1.SetCapRequest
 	(*Cap)(nil),                  // 1: twinsurge.v1.Cap
@@ -1063,34 +1319,38 @@ var file_twinsurge_v1_pricing_proto_goTypes = []any{
 	(*LiftCapRequest)(nil),       // 4: twinsurge.v1.LiftCapRequest
 	(*LiftCapResponse)(nil),      // 5: twinsurge.v1.LiftCapResponse
 	(*Rule)(nil),                 // 6: twinsurge.v1.Rule
-	(*Policy)(nil),               // 7: twinsurge.v1.Policy
-	(*GetPolicyRequest)(nil),     // 8: twinsurge.v1.GetPolicyRequest
-	(*PutPolicyRequest)(nil),     // 9: twinsurge.v1.PutPolicyRequest
-	(*ListPoliciesRequest)(nil),  // 10: twinsurge.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil), // 11: twinsurge.v1.ListPoliciesResponse
+	(*Switchback)(nil),           // 7: twinsurge.v1.Switchback
+	(*Policy)(nil),               // 8: twinsurge.v1.Policy
+	(*GetPolicyRequest)(nil),     // 9: twinsurge.v1.GetPolicyRequest
+	(*PutPolicyRequest)(nil),     // 10: twinsurge.v1.PutPolicyRequest
+	(*ListPoliciesRequest)(nil),  // 11: twinsurge.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil), // 12: twinsurge.v1.ListPoliciesResponse
+	(*Switchback_Arm)(nil),       // 13: twinsurge.v1.Switchback.Arm
 }
 var file_twinsurge_v1_pricing_proto_depIdxs = []int32{
 	1,  // 0: twinsurge.v1.ListCapsResponse.caps:type_name -> twinsurge.v1.Cap
-	6,  // 1: twinsurge.v1.Policy.rules:type_name -> twinsurge.v1.Rule
-	6,  // 2: twinsurge.v1.PutPolicyRequest.rules:type_name -> twinsurge.v1.Rule
-	7,  // 3: twinsurge.v1.ListPoliciesResponse.policies:type_name -> twinsurge.v1.Policy
-	0,  // 4: twinsurge.v1.Pricing.SetCap:input_type -> twinsurge.v1.SetCapRequest
-	2,  // 5: twinsurge.v1.Pricing.ListCaps:input_type -> twinsurge.v1.ListCapsRequest
-	4,  // 6: twinsurge.v1.Pricing.LiftCap:input_type -> twinsurge.v1.LiftCapRequest
-	8,  // 7: twinsurge.v1.Pricing.GetPolicy:input_type -> twinsurge.v1.GetPolicyRequest
-	9,  // 8: twinsurge.v1.Pricing.PutPolicy:input_type -> twinsurge.v1.PutPolicyRequest
-	10, // 9: twinsurge.v1.Pricing.ListPolicies:input_type -> twinsurge.v1.ListPoliciesRequest
-	1,  // 10: twinsurge.v1.Pricing.SetCap:output_type -> twinsurge.v1.Cap
-	3,  // 11: twinsurge.v1.Pricing.ListCaps:output_type -> twinsurge.v1.ListCapsResponse
-	5,  // 12: twinsurge.v1.Pricing.LiftCap:output_type -> twinsurge.v1.LiftCapResponse
-	7,  // 13: twinsurge.v1.Pricing.GetPolicy:output_type -> twinsurge.v1.Policy
-	7,  // 14: twinsurge.v1.Pricing.PutPolicy:output_type -> twinsurge.v1.Policy
-	11, // 15: twinsurge.v1.Pricing.ListPolicies:output_type -> twinsurge.v1.ListPoliciesResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	7,  // 1: twinsurge.v1.Rule.switchback:type_name -> twinsurge.v1.Switchback
+	13, // 2: twinsurge.v1.Switchback.arms:type_name -> twinsurge.v1.Switchback.Arm
+	6,  // 3: twinsurge.v1.Policy.rules:type_name -> twinsurge.v1.Rule
+	6,  // 4: twinsurge.v1.PutPolicyRequest.rules:type_name -> twinsurge.v1.Rule
+	8,  // 5: twinsurge.v1.ListPoliciesResponse.policies:type_name -> twinsurge.v1.Policy
+	0,  // 6: twinsurge.v1.Pricing.SetCap:input_type -> twinsurge.v1.SetCapRequest
+	2,  // 7: twinsurge.v1.Pricing.ListCaps:input_type -> twinsurge.v1.ListCapsRequest
+	4,  // 8: twinsurge.v1.Pricing.LiftCap:input_type -> twinsurge.v1.LiftCapRequest
+	9,  // 9: twinsurge.v1.Pricing.GetPolicy:input_type -> twinsurge.v1.GetPolicyRequest
+	10, // 10: twinsurge.v1.Pricing.PutPolicy:input_type -> twinsurge.v1.PutPolicyRequest
+	11, // 11: twinsurge.v1.Pricing.ListPolicies:input_type -> twinsurge.v1.ListPoliciesRequest
+	1,  // 12: twinsurge.v1.Pricing.SetCap:output_type -> twinsurge.v1.Cap
+	3,  // 13: twinsurge.v1.Pricing.ListCaps:output_type -> twinsurge.v1.ListCapsResponse
+	5,  // 14: twinsurge.v1.Pricing.LiftCap:output_type -> twinsurge.v1.LiftCapResponse
+	8,  // 15: twinsurge.v1.Pricing.GetPolicy:output_type -> twinsurge.v1.Policy
+	8,  // 16: twinsurge.v1.Pricing.PutPolicy:output_type -> twinsurge.v1.Policy
+	12, // 17: twinsurge.v1.Pricing.ListPolicies:output_type -> twinsurge.v1.ListPoliciesResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_v1_pricing_proto_init() }
@@ -1101,17 +1361,18 @@ func file_twinsurge_v1_pricing_proto_init() {
 	file_twinsurge_v1_pricing_proto_msgTypes[1].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[3].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[6].OneofWrappers = []any{}
-	file_twinsurge_v1_pricing_proto_msgTypes[7].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[8].OneofWrappers = []any{}
 	file_twinsurge_v1_pricing_proto_msgTypes[9].OneofWrappers = []any{}
-	file_twinsurge_v1_pricing_proto_msgTypes[11].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[10].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[12].OneofWrappers = []any{}
+	file_twinsurge_v1_pricing_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_v1_pricing_proto_rawDesc), len(file_twinsurge_v1_pricing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

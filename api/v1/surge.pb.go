@@ -2512,8 +2512,13 @@ type Multiplier struct {
 	VoidMs *int64 `protobuf:"varint,21,opt,name=void_ms,json=voidMs,proto3,oneof" json:"void_ms,omitempty"`
 	// Only in a stream, in a message with no cell. The stream can give no price of some cells that this region owns.
 	UnconfirmedRegion *string `protobuf:"bytes,22,opt,name=unconfirmed_region,json=unconfirmedRegion,proto3,oneof" json:"unconfirmed_region,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the cell's rule or arm. In a read it is the one in force at as_of_ms, or at at_ms, even if the price has not moved
+	// since an earlier one. In a stream or a list from the history it is the one that the publication was made under.
+	Label string `protobuf:"bytes,23,opt,name=label,proto3" json:"label,omitempty"`
+	// Only in a read, and only if the publication was made under another label than the one in force.
+	PublishedLabel *string `protobuf:"bytes,24,opt,name=published_label,json=publishedLabel,proto3,oneof" json:"published_label,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Multiplier) Reset() {
@@ -2696,6 +2701,20 @@ func (x *Multiplier) GetVoidMs() int64 {
 func (x *Multiplier) GetUnconfirmedRegion() string {
 	if x != nil && x.UnconfirmedRegion != nil {
 		return *x.UnconfirmedRegion
+	}
+	return ""
+}
+
+func (x *Multiplier) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Multiplier) GetPublishedLabel() string {
+	if x != nil && x.PublishedLabel != nil {
+		return *x.PublishedLabel
 	}
 	return ""
 }
@@ -3723,7 +3742,8 @@ type MirrorUpdate_Step struct {
 	// See docs/formats/mirror.md.
 	Rows []byte `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	// As in Multiplier.
-	VoidMs        int64 `protobuf:"varint,7,opt,name=void_ms,json=voidMs,proto3" json:"void_ms,omitempty"`
+	VoidMs        int64   `protobuf:"varint,7,opt,name=void_ms,json=voidMs,proto3" json:"void_ms,omitempty"`
+	Label         *string `protobuf:"bytes,8,opt,name=label,proto3,oneof" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3805,6 +3825,13 @@ func (x *MirrorUpdate_Step) GetVoidMs() int64 {
 		return x.VoidMs
 	}
 	return 0
+}
+
+func (x *MirrorUpdate_Step) GetLabel() string {
+	if x != nil && x.Label != nil {
+		return *x.Label
+	}
+	return ""
 }
 
 type Routes_Node struct {
@@ -4245,7 +4272,7 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fowner_region\x18\x03 \x01(\tR\vownerRegion\x12\x18\n" +
 	"\aproduct\x18\x04 \x01(\tR\aproduct\x12\x19\n" +
 	"\x05zones\x18\x05 \x01(\fH\x00R\x05zones\x88\x01\x01B\b\n" +
-	"\x06_zones\"\xe3\x06\n" +
+	"\x06_zones\"\xbb\a\n" +
 	"\n" +
 	"Multiplier\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1e\n" +
@@ -4273,7 +4300,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\rsnapshot_done\x18\x13 \x01(\bH\x01R\fsnapshotDone\x88\x01\x01\x12(\n" +
 	"\x03gap\x18\x14 \x01(\v2\x11.twinsurge.v1.GapH\x02R\x03gap\x88\x01\x01\x12\x1c\n" +
 	"\avoid_ms\x18\x15 \x01(\x03H\x03R\x06voidMs\x88\x01\x01\x122\n" +
-	"\x12unconfirmed_region\x18\x16 \x01(\tH\x04R\x11unconfirmedRegion\x88\x01\x01\x1a9\n" +
+	"\x12unconfirmed_region\x18\x16 \x01(\tH\x04R\x11unconfirmedRegion\x88\x01\x01\x12\x14\n" +
+	"\x05label\x18\x17 \x01(\tR\x05label\x12,\n" +
+	"\x0fpublished_label\x18\x18 \x01(\tH\x05R\x0epublishedLabel\x88\x01\x01\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
@@ -4282,7 +4311,8 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\x04_gapB\n" +
 	"\n" +
 	"\b_void_msB\x15\n" +
-	"\x13_unconfirmed_region\"R\n" +
+	"\x13_unconfirmed_regionB\x12\n" +
+	"\x10_published_label\"R\n" +
 	"\x11SendStreamRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04send\x18\x02 \x01(\v2\x19.twinsurge.v1.SendRequestR\x04send\"\x91\x01\n" +
@@ -4322,13 +4352,13 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\anotices\x18\x05 \x01(\bR\anotices\"H\n" +
 	"\x18MirrorMultipliersRequest\x12\x12\n" +
 	"\x04area\x18\x01 \x03(\tR\x04area\x12\x18\n" +
-	"\aproduct\x18\x02 \x01(\tR\aproduct\"\x8b\x03\n" +
+	"\aproduct\x18\x02 \x01(\tR\aproduct\"\xb0\x03\n" +
 	"\fMirrorUpdate\x12\x12\n" +
 	"\x04area\x18\x01 \x03(\x06R\x04area\x125\n" +
 	"\x05steps\x18\x02 \x03(\v2\x1f.twinsurge.v1.MirrorUpdate.StepR\x05steps\x12#\n" +
 	"\rsnapshot_done\x18\x03 \x01(\bR\fsnapshotDone\x12!\n" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x1a\xd0\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\x03R\x05ageMs\x1a\xf5\x01\n" +
 	"\x04Step\x12!\n" +
 	"\fowner_region\x18\x01 \x01(\tR\vownerRegion\x12\x1d\n" +
 	"\n" +
@@ -4338,7 +4368,9 @@ const file_twinsurge_v1_surge_proto_rawDesc = "" +
 	"\fwatermark_ms\x18\x04 \x01(\x03R\vwatermarkMs\x12\x17\n" +
 	"\adate_ms\x18\x05 \x01(\x03R\x06dateMs\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\fR\x04rows\x12\x17\n" +
-	"\avoid_ms\x18\a \x01(\x03R\x06voidMs\"(\n" +
+	"\avoid_ms\x18\a \x01(\x03R\x06voidMs\x12\x19\n" +
+	"\x05label\x18\b \x01(\tH\x00R\x05label\x88\x01\x01B\b\n" +
+	"\x06_label\"(\n" +
 	"\x10GetRoutesRequest\x12\x14\n" +
 	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xd9\x05\n" +
 	"\x06Routes\x125\n" +
@@ -4594,6 +4626,7 @@ func file_twinsurge_v1_surge_proto_init() {
 		(*ReadStreamResponse_Multiplier)(nil),
 		(*ReadStreamResponse_Multipliers)(nil),
 	}
+	file_twinsurge_v1_surge_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -92,7 +92,7 @@ func plainly(b *Backtest, quotes map[key]board.Quote, byCell map[event.Cell][]ev
 		said := map[key]rule.Hundredths{}
 		for n, policy := range b.Policies {
 			for i, cell := range cells {
-				terms, in, sum := policy.Book.For(cell), &inputs[i], rule.Hundredths(0)
+				terms, in, sum := policy.Book.At(tick).For(cell), &inputs[i], rule.Hundredths(0)
 				for neighbour := range grid.Neighbours(cell) {
 					sum += max(rule.Par, heard[key{n, neighbour}])
 				}
@@ -107,7 +107,7 @@ func plainly(b *Backtest, quotes map[key]board.Quote, byCell map[event.Cell][]ev
 				target, _ := terms.Target(own, rule.MeanOf(sum, 6))
 				if next, moved := q.Toward(terms.Goal(q.Value, target), terms, tick-1); moved {
 					quotes[key{n, cell}] = next
-					lines = append(lines, fmt.Sprint(tick, cell, n, next.Previous, next.Value, terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers), terms.Receipt(in, own, rule.MeanOf(sum, 6)).Values()))
+					lines = append(lines, fmt.Sprint(tick, cell, n, next.Previous, next.Value, terms.Label, terms.Weigh(&in.Riders), terms.Weigh(&in.Drivers), terms.Receipt(in, own, rule.MeanOf(sum, 6)).Values()))
 				}
 			}
 		}
@@ -121,7 +121,9 @@ func plainly(b *Backtest, quotes map[key]board.Quote, byCell map[event.Cell][]ev
 func TestEveryPriceAndWindowIsThatOfARecount(t *testing.T) {
 	rules := []string{"", `{"target": "math.sqrt((requests_60 + trips_300) / drivers_60)", "smoothing": 0.5, "deadband": 0.2}`,
 		fmt.Sprintf(`{"areas": ["%v"], "smoothing": 0.8, "step": 0.1}, {"max": 2}`, centre),
-		fmt.Sprintf(`{"areas": ["%v", "%v"], "min": 1.25, "tick": 0.03, "smoothing": 0.1}`, centre, grid.Around(centre)[5])}
+		fmt.Sprintf(`{"areas": ["%v", "%v"], "min": 1.25, "tick": 0.03, "smoothing": 0.1}`, centre, grid.Around(centre)[5]),
+		fmt.Sprintf(`{"areas": ["%v"], "from_ms": %d, "until_ms": %d, "min": 3, "smoothing": 0.4, "label": "concert"}, {"smoothing": 0.4, "switchback": {"every_ms": 7100, "seed": 7,
+			"arms": [{"label": "control"}, {"label": "off", "max": 1}, {"label": "trips", "target": "trips_60 / 3.0", "tick": 0.01}]}}`, grid.Around(centre)[6], began+30_100, began+50_000)}
 	random := rand.New(rand.NewPCG(3, 4))
 	var all []event.Event
 	var want []string
@@ -150,7 +152,7 @@ func TestEveryPriceAndWindowIsThatOfARecount(t *testing.T) {
 		b.OnPrices = func(published []Publication) error {
 			for _, p := range published {
 				if p.Published <= began+120_000 {
-					got = append(got, fmt.Sprint(p.Published, p.Cell, p.Of, p.Previous, p.Value, p.Demand, p.Supply, p.Receipt.Values()))
+					got = append(got, fmt.Sprint(p.Published, p.Cell, p.Of, p.Previous, p.Value, p.Label, p.Demand, p.Supply, p.Receipt.Values()))
 				}
 			}
 			return nil
@@ -200,7 +202,7 @@ func TestTheSummaryIsOfThePricesThatRequestsMet(t *testing.T) {
 	b.WarmUp = 1000
 	r := must(b.Run(t.Context(), events))
 	// After the warm-up the price goes to 1.4, 1.6, 1.8, 1.7, 1.6 and 1.8.
-	want := Summary{"<a&b>", 5.8 / 4, 1, 1.6, 1.8, 6, 5.0 / 6, 0, r.Policies[0].means, slices.Repeat([]float64{1}, 63)}
+	want := Summary{"<a&b>", 5.8 / 4, 1, 1.6, 1.8, 6, 5.0 / 6, 0, nil, r.Policies[0].means, slices.Repeat([]float64{1}, 63)}
 	if r.Requests != 4 || !reflect.DeepEqual(r.Policies[0], want) {
 		t.Errorf("got %d requests and %+v, want %+v", r.Requests, r.Policies[0], want)
 	}

@@ -23,6 +23,7 @@ type priceRow struct {
 	Demand      uint64             `parquet:"demand"`
 	Supply      uint64             `parquet:"supply"`
 	Inputs      map[string]float64 `parquet:"inputs"`
+	Label       string             `parquet:"label,dict"`
 }
 
 // WritePrices sets OnPrices to write one Parquet file, which is whole once the result is closed.
@@ -34,7 +35,7 @@ func (b *Backtest) WritePrices(out io.Writer) io.Closer {
 		for i := range published {
 			p := &published[i]
 			rows = append(rows, priceRow{b.Policies[p.Of].Name, p.Cell.For(0).String(), b.Cluster.Products.Name(p.Cell.Product()),
-				int64(p.Published), p.Value.Float(), p.Previous.Float(), p.Demand, p.Supply, p.Receipt.Values()})
+				int64(p.Published), p.Value.Float(), p.Previous.Float(), p.Demand, p.Supply, p.Receipt.Values(), p.Label})
 		}
 		_, err := writer.Write(rows)
 		return err

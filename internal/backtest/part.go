@@ -70,7 +70,7 @@ func newPart(b *Backtest, events *Events, number int, span Span) (_ *part, err e
 	p.tick = p.merger.nextTick()
 	var books []*rule.Book
 	for i, policy := range b.Policies {
-		p.pricers = append(p.pricers, &pricer{policy: i, book: policy.Book, tally: newTally(span)})
+		p.pricers = append(p.pricers, &pricer{policy: i, book: policy.Book, counting: policy.Book, tally: newTally(span)})
 		books = append(books, policy.Book)
 	}
 	if p.windows, err = newWindows(b.Cluster); err != nil {
@@ -80,6 +80,8 @@ func newPart(b *Backtest, events *Events, number int, span Span) (_ *part, err e
 	_, first, _ := events.Span()
 	for _, r := range p.pricers {
 		r.tick = board.NextTick(first) - board.Tick
+		r.book = r.book.At(board.NextTick(first))
+		r.turnAt = r.book.Until()
 		for cell := range r.book.Floors.All {
 			if events.partOf(cell) == number {
 				r.stir(p.indexOf(cell))
@@ -136,6 +138,12 @@ func (p *part) countTick() error {
 		p.counted += int64(len(events))
 		p.quietFrom = (present + window.Lengths[len(window.Lengths)-1] + 2).Millis()
 	}
+	for _, r := range p.pricers {
+		if book := r.counting.At(p.tick); book != r.counting {
+			r.counting = book
+			p.windows.Watch(p.release) // so that every cell is aimed afresh
+		}
+	}
 	p.windows.Changed(p.aim)
 	for i := range events {
 		if e := &events[i]; e.Kind == event.RideRequest {
@@ -167,7 +175,7 @@ func (p *part) aim(changes []window.Change) {
 		for i := range changes {
 			c := &changes[i]
 			a := aim{tick: p.tick, cell: p.bySlot[c.Slot], Distinct: c.Distinct}
-			if by := r.book.For(c.Cell).Rule; by.Formula == nil {
+			if by := r.counting.For(c.Cell).Rule; by.Formula == nil {
 				a.own = by.Ratio(by.Weigh(&c.Riders), by.Weigh(&c.Drivers))
 			} else {
 				r.aimInputs = append(r.aimInputs, publisher.Inputs(by, p.windows.Range, c))
@@ -176,7 +184,7 @@ func (p *part) aim(changes []window.Change) {
 			}
 			r.aims = append(r.aims, a)
 			counted := &r.counted[a.cell]
-			if counted.own = a.own; r.book.Smooths && a.own != counted.announced && a.own != rule.Failed {
+			if counted.own = a.own; r.counting.Smooths && a.own != counted.announced && a.own != rule.Failed {
 				p.announce(c.Cell, notice{tick: p.tick + board.Tick, policy: int32(r.policy), was: counted.announced, is: a.own})
 				counted.announced = a.own
 			}

@@ -1,6 +1,7 @@
 package backtest
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -13,7 +14,10 @@ import (
 // pricer has one policy's prices in one part.
 type pricer struct {
 	policy int
-	book   *rule.Book
+	// These have the rules and arms that match at the last tick to be priced, and to be counted.
+	book, counting *rule.Book
+	// turnAt is the next boundary of a schedule that may move a price.
+	turnAt event.Millis
 
 	// These are by the index of a cell. Only counted is as of the part's counting, which is ahead.
 	counted []targets
@@ -63,14 +67,17 @@ func (r *pricer) price(published []Publication, through event.Millis, requests [
 		tick := firstDue(aims, firstDue(requests, firstDue(notices, through+1)))
 		if len(r.stirred) > 0 {
 			tick = r.tick + board.Tick
+		} else if r.turnAt < tick {
+			tick = board.NextTick(r.turnAt - 1)
 		}
 		if tick > through {
 			break
 		}
 		r.tick = tick
 		for ; len(requests) > 0 && requests[0].time < tick; requests = requests[1:] {
-			r.tally.noteRequest(requests[0].time, r.prices[requests[0].cell].quote.Value)
+			r.noteRequest(requests[0])
 		}
+		r.turnTo(tick)
 		for ; len(notices) > 0 && notices[0].tick == tick; notices = notices[1:] {
 			if n := &notices[0]; int(n.policy) == r.policy {
 				r.prices[n.cell].around += n.is - n.was
@@ -85,6 +92,31 @@ func (r *pricer) price(published []Publication, through event.Millis, requests [
 	r.aims = r.aims[:copy(r.aims, aims)]
 	r.aimInputs = r.aimInputs[:copy(r.aimInputs, inputs)]
 	return published
+}
+
+func (r *pricer) noteRequest(req request) {
+	q := &r.prices[req.cell].quote
+	r.tally.noteRequest(req.time, q.Value)
+	if r.book.Labelled {
+		read := board.Publication{Quote: *q}
+		read.LabelAt(req.time, r.book.At(req.time).For(q.Cell).Rule)
+		r.tally.noteLabel(req.time, *cmp.Or(read.Relabel, &q.Label), q.Value)
+	}
+}
+
+// turnTo takes up the rules and arms that match at a tick. If those are others, it stirs each cell that they may move.
+func (r *pricer) turnTo(tick event.Millis) {
+	book := r.book.At(tick)
+	if book == r.book {
+		return
+	}
+	r.book, r.turnAt = book, book.UntilFloor()
+	for i := range r.prices {
+		p := &r.prices[i]
+		if p.quote.Value != rule.Par || p.around != 0 || r.aimed[i].own != rule.Par || book.Floors != nil && i > 0 && book.For(p.quote.Cell).Min > rule.Par {
+			r.stir(int32(i))
+		}
+	}
 }
 
 // firstDue returns the tick of a queue's head, unless that is after a limit.
@@ -109,7 +141,7 @@ func (r *pricer) take(a *aim, inputs []rule.Inputs) []rule.Inputs {
 }
 
 func (r *pricer) stir(cell int32) {
-	if !r.prices[cell].stirred {
+	if r.turnAt = r.book.Until(); !r.prices[cell].stirred {
 		r.prices[cell].stirred = true
 		r.stirred = append(r.stirred, cell)
 	}
@@ -131,6 +163,7 @@ func (r *pricer) move(published []Publication) []Publication {
 		if next, moved := price.quote.Toward(goal, terms, r.tick-1); moved {
 			next.Demand = terms.Weigh(&a.Riders)
 			next.Supply = terms.Weigh(&a.Drivers)
+			next.Label = terms.Label
 			price.quote = next
 			var in rule.Inputs
 			if a.hasInputs {

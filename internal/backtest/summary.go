@@ -2,6 +2,7 @@ package backtest
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -48,9 +49,21 @@ type Summary struct {
 	ReversedShare float64 `json:"reversed_share"`
 	FailedCells   int     `json:"failed_cells"` // for which the target gave no number at some time
 
+	Labels []LabelSummary `json:"labels,omitempty"` // in order, if the policy has any
+
 	means   []float64 // by point of the chart, or zero where there was no request
 	surging []float64 // cells, at the end of each point
 }
+
+// LabelSummary describes the prices that ride requests met while a label was in force in their cells.
+type LabelSummary struct {
+	Label       string  `json:"label"`
+	Requests    int64   `json:"requests"`
+	Mean        float64 `json:"mean_multiplier"`
+	SurgedShare float64 `json:"surged_share"`
+}
+
+type labelTally struct{ requests, surged, hundredths int64 }
 
 // tally is what one part has seen of one policy.
 type tally struct {
@@ -60,6 +73,7 @@ type tally struct {
 	changes, reversed int64
 	failed            map[event.Cell]bool
 	points            []point
+	labels            map[string]labelTally
 }
 
 type point struct {
@@ -68,7 +82,7 @@ type point struct {
 }
 
 func newTally(span Span) tally {
-	return tally{span: span, highest: rule.Par, failed: map[event.Cell]bool{}, points: make([]point, span.point(span.To)+1)}
+	return tally{span: span, highest: rule.Par, failed: map[event.Cell]bool{}, labels: map[string]labelTally{}, points: make([]point, span.point(span.To)+1)}
 }
 
 func (t *tally) noteRequest(at event.Millis, price rule.Hundredths) {
@@ -78,6 +92,17 @@ func (t *tally) noteRequest(at event.Millis, price rule.Hundredths) {
 		p.requests++
 		p.hundredths += int64(price)
 	}
+}
+
+func (t *tally) noteLabel(at event.Millis, label string, price rule.Hundredths) {
+	if at >= t.span.From {
+		t.addToLabel(label, labelTally{1, int64(min(price-rule.Par, 1)), int64(price)})
+	}
+}
+
+func (t *tally) addToLabel(label string, more labelTally) {
+	l := t.labels[label]
+	t.labels[label] = labelTally{l.requests + more.requests, l.surged + more.surged, l.hundredths + more.hundredths}
 }
 
 func (t *tally) meet(price rule.Hundredths, requests int64) {
@@ -126,6 +151,9 @@ func (t *tally) add(r *pricer) {
 			t.failed[cell] = true
 		}
 	}
+	for label, l := range r.tally.labels {
+		t.addToLabel(label, l)
+	}
 	t.changes += r.tally.changes
 	t.reversed += r.tally.reversed
 	for i, p := range r.tally.points {
@@ -166,6 +194,10 @@ func (t *tally) summary() (s Summary, requests int64) {
 		s.surging = append(s.surging, float64(surging))
 	}
 	s.Mean = ratio(hundredths, 100*requests)
+	for _, label := range slices.Sorted(maps.Keys(t.labels)) {
+		l := t.labels[label]
+		s.Labels = append(s.Labels, LabelSummary{label, l.requests, ratio(l.hundredths, 100*l.requests), ratio(l.surged, l.requests)})
+	}
 	var below int64
 	for price, met := range t.met {
 		if 100*below < 99*requests {

@@ -247,6 +247,16 @@ func (b *backtestCommand) compare(r *backtest.Result) {
 	}
 	t.flush()
 	fmt.Fprintln(out)
+	if slices.ContainsFunc(r.Policies, func(s backtest.Summary) bool { return s.Labels != nil }) {
+		t := newTable(out, "POLICY", "LABEL", "REQUESTS", "MEAN PRICE", "REQUESTS SURGED")
+		for _, s := range r.Policies {
+			for _, l := range s.Labels {
+				t.row(s.Policy, cmp.Or(l.Label, "-"), humanize.Comma(l.Requests), fmt.Sprintf("×%.3f", l.Mean), fmt.Sprintf("%.1f%%", 100*l.SurgedShare))
+			}
+		}
+		t.flush()
+		fmt.Fprintln(out)
+	}
 	for _, s := range r.Policies {
 		if s.FailedCells > 0 {
 			fmt.Fprintf(out, "The target of %s gave no number in %d cells, whose prices then stood still.\n", s.Policy, s.FailedCells)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -162,5 +163,5 @@ func printPrice(out io.Writer, price client.Price) {
 	}
 	m := price.Multiplier
 	fmt.Fprintf(out, "\nmultiplier now ×%s (demand %d, supply %d), from %s, epoch %d, version %d, as of %d%s\n",
-		rule.Show(m.Multiplier), m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, m.AsOfMs, either(m.Partial, ", partial", ""))
+		rule.Show(m.Multiplier), m.Demand, m.Supply, m.OwnerNode, m.Epoch, m.Version, m.AsOfMs, either(m.Label != "", ", labelled "+strconv.Quote(m.Label), "")+either(m.Partial, ", partial", ""))
 }

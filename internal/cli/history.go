@@ -92,13 +92,15 @@ other inputs that each was made from, its policy, and the cap that held it down.
 }
 
 func printHistory(cmd *cobra.Command, list *apiv1.ListMultipliersResponse) {
-	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", "POLICY", "CAP", "OWNER", "VERSION", "INPUTS")
+	labelled := slices.ContainsFunc(list.Publications, func(m *apiv1.Multiplier) bool { return m.Label != "" })
+	t := newTable(cmd.OutOrStdout(), "PUBLISHED", "MULTIPLIER", "DEMAND", "SUPPLY", either(labelled, "POLICY\tLABEL", "POLICY"), "CAP", "OWNER", "VERSION", "INPUTS")
 	for _, m := range list.Publications {
 		published := either(m.PublishedMs == 0, "never", time.UnixMilli(m.PublishedMs).Format("2006-01-02T15:04:05.000Z07:00"))
 		if m.ReaffirmedMs != nil {
 			published += ", in force after a takeover"
 		}
-		t.row(published, rule.Show(m.Previous)+" → "+rule.Show(m.Multiplier), m.Demand, m.Supply, m.PolicyVersion, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
+		policy := fmt.Sprint(m.PolicyVersion) + either(labelled, "\t"+cmp.Or(m.Label, "-"), "")
+		t.row(published, rule.Show(m.Previous)+" → "+rule.Show(m.Multiplier), m.Demand, m.Supply, policy, cmp.Or(m.Cap, "-"), cmp.Or(m.OwnerNode, "-"), m.Version,
 			describeInputs(m.Inputs))
 	}
 	if t.flush(); list.Partial {

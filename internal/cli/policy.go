@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -52,9 +54,13 @@ func newPolicySetCommand() *cobra.Command {
 If no rule has exactly these areas and this product, a new one starts as a copy of the rule
 that covered them. A narrower rule, such as an airport's within a city, stays in force, and
 is named. Where another rule overlaps only in part, the overlap gets a copy of that rule
-with your change.`,
+with your change.
+
+With --from or --until the change is for that time alone, in a rule of its own. A time is
+how long from now (2h), in RFC 3339 (2027-01-02T15:04:05Z), or in Unix milliseconds.`,
 		Example: `  twinsurge policy set --max 3 --dir /tmp/surge
-  twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge`,
+  twinsurge policy set --area 40.64,-73.78,3km --max 2 --step 0.2 --dir /tmp/surge
+  twinsurge policy set --area 40.75,-73.99,1km --from 2h --until 4h --min 1.5 --label concert --dir /tmp/surge`,
 		Args: cobra.NoArgs,
 	}
 	flags, areas, asJSON := cmd.Flags(), areaFlag(cmd), jsonFlag(cmd)
@@ -68,7 +74,13 @@ with your change.`,
 	target := flags.String("target", "", "a CEL expression for the target, in place of the weights and the cushion; empty to remove it")
 	deadband := flags.Float64("deadband", 0, "how far a target must be from the multiplier to move it")
 	smoothing := flags.Float64("smoothing", 0, "the weight of the neighbouring cells' targets, from 0 to 1")
-	cmd.MarkFlagsOneRequired("max", "min", "step", "tick", "weights", "cushion", "target", "deadband", "smoothing")
+	label := flags.String("label", "", "text that the rule's multipliers carry; empty to remove it")
+	var turns switchbackValue
+	flags.Var(&turns, "switchback", `arms to take turns, as {"every_ms": N, "seed": N, "arms": […]}; empty to remove them`)
+	var from, until laterValue
+	flags.Var(&from, "from", "when the rule begins to match")
+	flags.Var(&until, "until", "when it stops")
+	cmd.MarkFlagsOneRequired("max", "min", "step", "tick", "weights", "cushion", "target", "deadband", "smoothing", "label", "switchback")
 	edit := func(r *apiv1.Rule) {
 		if flags.Changed("max") {
 			r.Max = highest
@@ -98,6 +110,16 @@ with your change.`,
 		if flags.Changed("smoothing") {
 			r.Smoothing = smoothing
 		}
+		if flags.Changed("label") {
+			if r.Label = label; *label == "" {
+				r.Label = nil
+			}
+		}
+		if flags.Changed("switchback") {
+			r.Switchback = turns.Switchback
+		} else if overrides(r.Switchback, flags.Changed) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "An arm of the rule for %s has its own value for that, which stays in force.\n", describeScope(r.Areas, r.Product))
+		}
 		if flags.Changed("weights") {
 			r.Weights = nil
 			for _, w := range *weights {
@@ -115,7 +137,10 @@ with your change.`,
 				return nil, fmt.Errorf("--area: %w", err)
 			}
 		}
-		rules, narrower := setRule(rules, &apiv1.Rule{Areas: cells, Product: *product}, edit)
+		if until.ms != nil && *until.ms <= max(*cmp.Or(from.ms, new(int64)), time.Now().UnixMilli()) {
+			return nil, errors.New("--until: it must be in the future, and after --from")
+		}
+		rules, narrower := setRule(rules, &apiv1.Rule{Areas: cells, Product: *product, FromMs: from.ms, UntilMs: until.ms}, edit)
 		for _, i := range narrower {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Rule %d (%s) is narrower, so it stays in force and doesn't take this change.\n",
 				i, describeScope(rules[i].Areas, rules[i].Product))

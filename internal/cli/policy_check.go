@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/uber/h3-go/v4"
@@ -32,8 +33,8 @@ func newPolicyCheckCommand() *cobra.Command {
 		Short: "Show what a policy would do to the present prices, without applying it",
 		Long: `Reads a file as 'policy put' does, fails if it has a mistake, and names any rule that
 can never match. With --area, it then prices those cells by the file's rules, the caps in
-force and their present windows, and shows the largest changes. With --json it lists every
-cell that would change or fail.`,
+force and their present windows, and shows the largest changes. It goes by the rules and arms
+that match now. With --json it lists every cell that would change or fail.`,
 		Example: `  twinsurge policy check policy.json --area 40.75,-73.99,3km --dir /tmp/surge`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -49,6 +50,7 @@ cell that would change or fail.`,
 		if err != nil {
 			return err
 		}
+		book = book.At(event.Millis(time.Now().UnixMilli()))
 		warnOfHiddenRules(cmd.ErrOrStderr(), policy.Rules)
 		cells, err := cellsOf(*areas, c.Resolution())
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,11 +15,20 @@ import (
 type ruleScope struct {
 	cells   cellSet
 	product string
+	// It matches from the first time, and before the second.
+	from, until int64
 }
 
-func scopeOf(r *apiv1.Rule) ruleScope { return ruleScope{cellSetOf(r.Areas), r.Product} }
+func scopeOf(r *apiv1.Rule) ruleScope {
+	return ruleScope{cellSetOf(r.Areas), r.Product, r.GetFromMs(), cmp.Or(r.GetUntilMs(), math.MaxInt64)}
+}
 
 func (s ruleScope) covers(other ruleScope) bool {
+	return s.coversPlace(other) && s.from <= other.from && other.until <= s.until
+}
+
+// coversPlace is covers, whatever the times.
+func (s ruleScope) coversPlace(other ruleScope) bool {
 	return (s.product == "" || s.product == other.product) && s.cells.covers(other.cells)
 }
 
@@ -29,14 +39,17 @@ func (s ruleScope) overlap(other ruleScope) (ruleScope, bool) {
 	if s.product != "" && other.product != "" && s.product != other.product {
 		return ruleScope{}, false
 	}
-	both := ruleScope{s.cells.intersect(other.cells), cmp.Or(s.product, other.product)}
-	return both, len(both.cells) > 0
+	both := ruleScope{s.cells.intersect(other.cells), cmp.Or(s.product, other.product), max(s.from, other.from), min(s.until, other.until)}
+	return both, len(both.cells) > 0 && both.from < both.until
 }
 
-// coverage is what a list of rules covers together, by product.
+// coverage is what a list of rules covers together at all times, by product.
 type coverage map[string]cellSet
 
 func (c coverage) add(s ruleScope) {
+	if s.from != 0 || s.until != math.MaxInt64 {
+		return
+	}
 	if c[s.product] == nil {
 		c[s.product] = cellSet{}
 	}
@@ -70,7 +83,7 @@ func warnOfHiddenRules(out io.Writer, rules []*apiv1.Rule) {
 	}
 }
 
-// setRule applies edit within the areas and product of target, and changes nothing else about any
+// setRule applies edit within the areas, product and time of target, and changes nothing else about any
 // cell's price. It also returns the numbers of the narrower rules, which it leaves in force.
 //
 // The first rule that matches a cell prices it, and a rule inherits nothing from later ones. So
@@ -78,13 +91,19 @@ func warnOfHiddenRules(out io.Writer, rules []*apiv1.Rule) {
 //
 //  1. It has the target's scope. It is edited, and no later rule matters.
 //  2. It is wider. An edited copy with the target's scope goes before it, and no later rule matters.
-//  3. It is narrower. It stays as it is.
+//  3. It is narrower, or its place is. It stays as it is.
 //  4. It overlaps in part. An edited copy for the overlap goes before it.
 func setRule(rules []*apiv1.Rule, target *apiv1.Rule, edit func(*apiv1.Rule)) (edited []*apiv1.Rule, narrower []int) {
 	wanted := scopeOf(target)
-	addCopy := func(of *apiv1.Rule, areas []string, product string) {
+	addCopy := func(of *apiv1.Rule, areas []string, scope ruleScope) {
 		r := proto.CloneOf(of)
-		r.Areas, r.Product = areas, product
+		r.Areas, r.Product, r.FromMs, r.UntilMs = areas, scope.product, nil, nil
+		if scope.from != 0 {
+			r.FromMs = &scope.from
+		}
+		if scope.until != math.MaxInt64 {
+			r.UntilMs = &scope.until
+		}
 		edit(r)
 		edited = append(edited, r)
 	}
@@ -94,15 +113,15 @@ func setRule(rules []*apiv1.Rule, target *apiv1.Rule, edit func(*apiv1.Rule)) (e
 		shared, overlaps := scope.overlap(wanted)
 		switch {
 		case scope.equals(wanted):
-			addCopy(r, r.Areas, r.Product)
+			addCopy(r, r.Areas, scope)
 			return append(edited, rules[i+1:]...), narrower
 		case scope.covers(wanted):
-			addCopy(r, target.Areas, target.Product)
+			addCopy(r, target.Areas, wanted)
 			return append(edited, rules[i:]...), narrower
 		case !overlaps || earlier.hides(shared):
 			edited = append(edited, r)
-		case !wanted.covers(scope):
-			addCopy(r, sharedAreas(r, target, shared), shared.product)
+		case !wanted.covers(scope) && (!wanted.coversPlace(scope) || scope.coversPlace(wanted)):
+			addCopy(r, sharedAreas(r, target, shared), shared)
 			edited = append(edited, r)
 		default:
 			narrower = append(narrower, len(edited))
@@ -110,7 +129,7 @@ func setRule(rules []*apiv1.Rule, target *apiv1.Rule, edit func(*apiv1.Rule)) (e
 		}
 		earlier.add(scope)
 	}
-	addCopy(target, target.Areas, target.Product)
+	addCopy(target, target.Areas, wanted)
 	return edited, narrower
 }
 

@@ -117,3 +117,21 @@ func TestARuleIsHiddenBySeveralEarlierOnesTogether(t *testing.T) {
 		t.Errorf("hidden rules: %v", got)
 	}
 }
+
+func TestPolicySetForATimeChangesNothingOutsideIt(t *testing.T) {
+	const downtown = "872a100d0ffffff"
+	rules, _ := setRule(nil, &apiv1.Rule{Areas: []string{testAirport}}, setMax(2))
+	rules, _ = setRule(rules, &apiv1.Rule{Areas: []string{testCity}, FromMs: new(int64(10)), UntilMs: new(int64(20))}, setMax(4))
+	rules, _ = setRule(rules, &apiv1.Rule{Areas: []string{downtown}, FromMs: new(int64(15))}, setStep(0.2))
+	rules, _ = setRule(rules, &apiv1.Rule{}, setMax(3))
+	for _, c := range []struct {
+		area      string
+		at        int64
+		max, step float64
+	}{{testAirport, 15, 2, 0}, {downtown, 9, 3, 0}, {downtown, 10, 4, 0}, {downtown, 15, 4, 0.2}, {downtown, 20, 0, 0.2}, {testCity, 20, 3, 0}} {
+		then := slices.DeleteFunc(slices.Clone(rules), func(r *apiv1.Rule) bool { return c.at < scopeOf(r).from || c.at >= scopeOf(r).until })
+		if _, got := ruleFor(then, c.area, ""); got.GetMax() != c.max || got.GetStep() != c.step || hiddenRules(rules) != nil {
+			t.Errorf("%+v: got {%v} of %v", c, got, rules)
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
+	"github.com/twinsurge/twinsurge/internal/policy/register"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
 )
 
@@ -19,6 +21,9 @@ type ruleColumn struct {
 }
 
 var ruleColumns = []ruleColumn{
+	{"FROM", func(r *apiv1.Rule) string { return showGiven(r.FromMs, dateAndTime) }, true},
+	{"UNTIL", func(r *apiv1.Rule) string { return showGiven(r.UntilMs, dateAndTime) }, true},
+	{"LABEL", (*apiv1.Rule).GetLabel, true},
 	{"MAX", func(r *apiv1.Rule) string { return showGiven(r.Max, rule.Show) }, false},
 	{"MIN", func(r *apiv1.Rule) string { return showGiven(r.Min, rule.Show) }, true},
 	{"STEP", func(r *apiv1.Rule) string { return showGiven(r.Step, rule.Show) }, false},
@@ -38,16 +43,25 @@ func showGiven[T any](field *T, show func(T) string) string {
 }
 
 func printRules(out io.Writer, rules []*apiv1.Rule) {
+	var rows []*apiv1.Rule
+	var heads [][]any
+	for i, r := range rules {
+		rows, heads = append(rows, r), append(heads, []any{i, describeScope(r.Areas, r.Product)})
+		for _, arm := range r.Switchback.GetArms() {
+			rows = append(rows, register.ArmFields(arm))
+			heads = append(heads, []any{"", fmt.Sprintf("an arm, by turns of %v", time.Duration(r.Switchback.EveryMs)*time.Millisecond)})
+		}
+	}
 	columns := slices.DeleteFunc(slices.Clone(ruleColumns), func(c ruleColumn) bool {
-		return c.optional && !slices.ContainsFunc(rules, func(r *apiv1.Rule) bool { return c.text(r) != "" })
+		return c.optional && !slices.ContainsFunc(rows, func(r *apiv1.Rule) bool { return c.text(r) != "" })
 	})
 	headings := []any{"RULE", "WHERE"}
 	for _, c := range columns {
 		headings = append(headings, c.heading)
 	}
 	t := newTable(out, headings...)
-	for i, r := range rules {
-		row := []any{i, describeScope(r.Areas, r.Product)}
+	for i, r := range rows {
+		row := heads[i]
 		for _, c := range columns {
 			row = append(row, cmp.Or(c.text(r), "-"))
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -82,6 +83,6 @@ func printPublicationHeading(out io.Writer) {
 
 func printPublication(out io.Writer, m *apiv1.Multiplier) error {
 	_, err := fmt.Fprintf(out, publicationColumns, timeOfDay(m.PublishedMs), m.Cell, rule.Show(m.Previous)+" → "+rule.Show(m.Multiplier),
-		m.Demand, m.Supply, m.OwnerNode, fmt.Sprintf("%d/%d%s", m.Epoch, m.Version, either(m.Partial, "  partial", "")))
+		m.Demand, m.Supply, m.OwnerNode, fmt.Sprintf("%d/%d%s", m.Epoch, m.Version, either(m.Label != "", "  "+strconv.Quote(m.Label), "")+either(m.Partial, "  partial", "")))
 	return err
 }

@@ -59,4 +59,6 @@ type Prices interface {
 type Terms interface {
 	// Latest returns the caps and the policy in force. If confirmed, they have every change that the region has acknowledged.
 	Latest(ctx context.Context, confirmed bool) (*rule.Book, error)
+	// Version returns a policy that the history names.
+	Version(ctx context.Context, version uint64) (*rule.Book, error)
 }

@@ -236,10 +236,11 @@ func (g *Gateway) mirror(ctx context.Context, req *apiv1.MirrorMultipliersReques
 				last = new(apiv1.MirrorUpdate)
 				updates = append(updates, last)
 			}
-			packed := step.Packed()
-			packed.WatermarkMs = int64(g.presentWatermark(event.Millis(packed.WatermarkMs)))
-			last.Steps = append(last.Steps, packed)
-			size += len(packed.Rows)
+			for _, packed := range step.Packed() {
+				packed.WatermarkMs = int64(g.presentWatermark(event.Millis(packed.WatermarkMs)))
+				last.Steps = append(last.Steps, packed)
+				size += len(packed.Rows) + len(packed.GetLabel())
+			}
 		}
 		if last.SnapshotDone = u.snapshotDone; u.watermark != 0 {
 			last.WatermarkMs = int64(u.watermark)

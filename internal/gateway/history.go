@@ -272,7 +272,7 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	res := &relaypb.RecallResponse{Lacking: view.Lacking}
 	switch req.Question.(type) {
 	case *relaypb.RecallRequest_At:
-		res.At, err = g.inForce(view, &q, watermark, watermark < q.final)
+		res.At, err = g.inForce(ctx, view, &q, watermark, watermark < q.final)
 	case *relaypb.RecallRequest_List:
 		res.List, err = g.listed(view, &q, watermark < q.final)
 	default:
@@ -281,19 +281,37 @@ func (g *Gateway) readHistory(ctx context.Context, req *relaypb.RecallRequest) (
 	return res, err
 }
 
-func (g *Gateway) inForce(view history.View, q *recollection, watermark event.Millis, incomplete bool) (*apiv1.Multiplier, error) {
+func (g *Gateway) inForce(ctx context.Context, view history.View, q *recollection, watermark event.Millis, incomplete bool) (*apiv1.Multiplier, error) {
 	r, err := view.At(q.cell, g.Cluster.Home(q.cell.Zone()), q.To)
 	if r == nil {
 		r = &history.Record{Publication: board.Publication{Watermark: min(watermark, q.To)}, Region: g.Cluster.Home(q.cell.Zone())}
 		r.Cell, r.Value, r.Previous = q.cell, rule.Par, rule.Par
 	}
+	labelled := false
+	if err == nil {
+		labelled, err = g.labelAt(ctx, view, r, q.To)
+	}
 	m := g.recorded(r)
-	m.Partial = incomplete
+	m.Partial = incomplete || !labelled
 	if lost := g.gapsBetween(view, q.To, q.To); len(lost) > 0 {
 		m.Gap = lost[0]
 	}
 	m.AsOfMs = max(m.AsOfMs, int64(min(q.To, watermark)))
 	return m, err
+}
+
+// labelAt gives a record the label that was in force at a time, and reports whether the policy for that could be had.
+func (g *Gateway) labelAt(ctx context.Context, view history.View, r *history.Record, t event.Millis) (found bool, _ error) {
+	version, err := view.FollowedAt(r.Cell, g.Cluster.Home(r.Cell.Zone()), t)
+	if err != nil || version == 0 {
+		r.LabelAt(t, nil)
+		return true, err
+	}
+	book, unknown := g.Terms.Version(ctx, version)
+	if unknown == nil {
+		r.LabelAt(t, book.RuleAt(r.Cell, t))
+	}
+	return unknown == nil, nil
 }
 
 func (g *Gateway) listed(view history.View, q *recollection, incomplete bool) (*apiv1.ListMultipliersResponse, error) {

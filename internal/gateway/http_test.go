@@ -55,7 +55,7 @@ func TestAnswersAreExactlyAsDocumented(t *testing.T) {
 			`"lives":{"east":7,"west":8},"gaps":[{"region":"east","after_ms":"1","through_ms":"2","open_ended":false,"may_count_twice":false,"growing":false},{"region":"west","after_ms":"3","through_ms":"4","open_ended":true,"may_count_twice":false,"growing":false}],"signal_totals":{}}`,
 			window(60, v), window(300, v+10), window(900, v+20), counts(v+60), counts(v+50), counts(v+40), counts(v+30))
 		multiplier := `{"cell":"892a100d2c3ffff","multiplier":1.4,"previous":1.2,"demand":"54","supply":"30","epoch":"3","version":"7",` +
-			`"owner_region":"east","owner_node":"east-1","published_ms":"1798761600000","watermark_ms":"1798761600400","partial":false,"policy_version":"0","cap":"","product":"","inputs":{},"as_of_ms":"1798761600450"}`
+			`"owner_region":"east","owner_node":"east-1","published_ms":"1798761600000","watermark_ms":"1798761600400","partial":false,"policy_version":"0","cap":"","product":"","inputs":{},"as_of_ms":"1798761600450","label":""}`
 
 		w.each(func(n *node) {
 			for _, c := range []struct{ path, body, want string }{

@@ -37,8 +37,8 @@ type oldMirror struct {
 }
 
 // check lets a stream go on if the terms can't be had. Its own rows are checked as well.
-func (m *oldMirror) check(book *rule.Book) {
-	if book != nil && book != m.checked && !book.KeepsTenths(m.area, m.product) {
+func (m *oldMirror) check(book *rule.Book, now event.Millis) {
+	if book != nil && book != m.checked && !book.KeepsTenths(m.area, m.product, now-timing.Partial) {
 		m.end(errOldMirror)
 	}
 	m.checked = book
@@ -51,7 +51,7 @@ func (g *Gateway) guardOldMirror(ctx context.Context, area *event.Area, product 
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	m, all := &oldMirror{area: area, product: product, end: end}, &g.oldMirrors
-	m.check(g.latestTerms(true))
+	m.check(g.latestTerms(true), g.Clock.Now())
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.open == nil {
@@ -87,7 +87,7 @@ func (g *Gateway) checkOldMirrors() {
 			return
 		}
 		for _, m := range open {
-			m.check(book)
+			m.check(book, g.Clock.Now())
 		}
 	}
 }

@@ -134,8 +134,17 @@ func onlyIfTrue(flag bool) *bool {
 }
 
 // search has unpack add to an answer what the log's archive holds, and charges the caller for that.
-// The archive is read after the register, so a record that moves between the two meanwhile is not missed.
 func (p *pricing) search(ctx context.Context, current register.Copy, query *registerpb.ArchiveQuery, answer proto.Message, unpack func(*registerpb.ArchivePage) error) error {
+	return p.searchArchive(ctx, current, query, func(page *registerpb.ArchivePage) error {
+		if err := unpack(page); err != nil {
+			return err
+		}
+		return gateway.HoldAnswer(ctx, proto.Size(answer), register.ParsedBytes(page))
+	})
+}
+
+// searchArchive comes after a read of the register, so a record that moves between the two meanwhile is not missed.
+func (p *pricing) searchArchive(ctx context.Context, current register.Copy, query *registerpb.ArchiveQuery, unpack func(*registerpb.ArchivePage) error) error {
 	if !current.Overflowed() {
 		return nil
 	}
@@ -152,10 +161,7 @@ func (p *pricing) search(ctx context.Context, current register.Copy, query *regi
 	if last.failure != nil {
 		return last.failure
 	}
-	if err := unpack(last.reply.Archived); err != nil {
-		return err
-	}
-	return gateway.HoldAnswer(ctx, proto.Size(answer), register.ParsedBytes(last.reply.Archived))
+	return unpack(last.reply.Archived)
 }
 
 func (p *pricing) amend(ctx context.Context, request *registerpb.Request) (*registerpb.Reply, error) {

@@ -322,6 +322,8 @@ class Client:
                 return
             if self._admit(answer):
                 del unread[answer["cell"]]
+                if "published_label" in answer:  # a stream gives the label of the publication
+                    answer["label"] = answer.pop("published_label")
                 yield answer
             else:
                 _postpone(unread, answer["cell"])

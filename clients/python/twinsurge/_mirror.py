@@ -40,7 +40,7 @@ class _Price(NamedTuple):
     policy: int = 0
     cap: int = 0
     published: int = 0
-    owner: tuple[str, str] = ("", "")
+    owner: tuple[str, str, str] = ("", "", "")  # the region, the node and the label
     watermark: int = 0
     rises: float = 0  # the mirror's when it came; a later watermark holds for it too
     stream: int = 0  # the last that is known to bring the cell's changes
@@ -85,7 +85,7 @@ class Mirror:
         return self._watermark
 
     def multiplier(self, cell: Any) -> dict:
-        """Returns the price of an H3 cell without a call. It has no inputs and no as_of_ms.
+        """Returns the price of an H3 cell without a call. It has no inputs and no as_of_ms, and its label is that of its publication.
 
         A cell that has been at 1.0 for as long as the mirror has known it has no owner, and its epoch and version are zero.
         It fails with "unavailable" once the watermark is 2 s old, unless partial prices are allowed, and with "invalid" outside the area.
@@ -143,7 +143,7 @@ class Mirror:
             "cell": f"{cell:x}", "multiplier": price.value / 100, "previous": price.previous / 100, "demand": price.demand, "supply": price.supply,
             "epoch": price.epoch, "version": price.version, "owner_region": price.owner[0], "owner_node": price.owner[1],
             "published_ms": price.published, "watermark_ms": watermark, "partial": now - watermark >= _FRESH_MS,
-            "policy_version": price.policy, "cap": f"{price.cap:016x}" if price.cap else "", "product": self._product,
+            "policy_version": price.policy, "cap": f"{price.cap:016x}" if price.cap else "", "product": self._product, "label": price.owner[2],
         }  # fmt: skip
         return answer
 
@@ -172,9 +172,10 @@ class Mirror:
         cell = int(m["cell"], 16)
         with self._locked():
             if m["product"] == self._product and self._holds(cell):
+                owner = m["owner_region"], m["owner_node"], m.get("published_label", m.get("label", ""))
                 price = _Price(
                     m["epoch"], m["version"], round(m["multiplier"] * 100), round(m["previous"] * 100), m["demand"], m["supply"], m["policy_version"],
-                    int(m["cap"] or "0", 16), m["published_ms"], (m["owner_region"], m["owner_node"]), m["watermark_ms"], self._rises,
+                    int(m["cap"] or "0", 16), m["published_ms"], owner, m["watermark_ms"], self._rises,
                 )  # fmt: skip
                 self._keep(cell, price, stream == self._stream)
 
@@ -249,7 +250,8 @@ class Mirror:
     def _apply(self, update: dict) -> bool:
         """Takes an update of the present stream, and reports whether the watermark has risen."""
         for step in update["steps"]:
-            owner, term, date, watermark = (step["owner_region"], step["owner_node"]), step["range_term"], step["date_ms"], step["watermark_ms"]
+            owner = step["owner_region"], step["owner_node"], step.get("label", "")
+            term, date, watermark = step["range_term"], step["date_ms"], step["watermark_ms"]
             numbers = [iter(_varints(base64.b64decode(step["rows"])))] * _NUMBERS_PER_ROW
             for cell, zone_term, version, age, value, previous, demand, supply, policy, cap in zip(*numbers):
                 value, previous = _hundredths(value), _hundredths(previous)

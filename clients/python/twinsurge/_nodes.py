@@ -19,7 +19,7 @@ _MAX_IDLE = 8  # connections kept to each node
 # For the refusals that carry no reason, such as a proxy's. Any other from 300 to 499 is "rejected".
 _REASONS = {401: "unauthenticated", 403: "forbidden", 408: "unavailable", 413: "too_large", 414: "too_large", 429: "overloaded", 431: "too_large"}
 _TEXT_FIELDS = {"product", "cell", "name", "url", "owner_node", "id", "cap", "reason", "next", "rows", "products", "cluster"}  # which may be all digits
-_TEXT_FIELDS |= {"target", "set_by", "lifted_by", "signal", "node", "message", "first_id"}
+_TEXT_FIELDS |= {"target", "set_by", "lifted_by", "signal", "node", "message", "first_id", "label", "published_label"}
 _NUMBER_LISTS = {"replaces"}
 
 

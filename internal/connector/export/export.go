@@ -46,11 +46,12 @@ type row struct {
 	Cap           string             `parquet:"cap,optional,dict"`
 	Inputs        map[string]float64 `parquet:"inputs"`
 	ReaffirmedMs  int64              `parquet:"reaffirmed_ms,optional"`
+	Label         string             `parquet:"label,dict"`
 }
 
 func rowOf(m *apiv1.Multiplier) row {
 	return row{m.Cell, m.Product, m.PublishedMs, m.Multiplier, m.Previous, m.Demand, m.Supply, m.Epoch, m.Version,
-		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap, m.Inputs, m.GetReaffirmedMs()}
+		m.OwnerRegion, m.OwnerNode, m.WatermarkMs, m.Partial, m.PolicyVersion, m.Cap, m.Inputs, m.GetReaffirmedMs(), m.Label}
 }
 
 // Export is the publications from one time to another, both included.

@@ -33,7 +33,7 @@ func (r *review) endedSurges(ctx context.Context, cluster *client.Client, p *pos
 		r.prices = nil
 		for _, price := range prices {
 			if m := price.Multiplier; m.GetMultiplier() == 1 && (m.PublishedMs == 0 || m.PublishedMs <= fromMs) {
-				ended = append(ended, &apiv1.ScanHistoryResponse_Record{Multiplier: m})
+				ended = append(ended, &apiv1.ScanHistoryResponse_Record{Multiplier: m.AsPublished()})
 			}
 		}
 	default:

@@ -196,15 +196,32 @@ func (p *Peer) takeQuotes(res *relaypb.Quotes, n int) ([]Quote, error) {
 	return quotes, nil
 }
 
-const numbersPerQuote = 13
+const numbersPerQuote = 15
 
 // EncodeQuotes answers Peer.Quote.
 func EncodeQuotes(quotes []Quote, node string) *relaypb.Quotes {
 	res := &relaypb.Quotes{Numbers: make([]uint64, 0, len(quotes)*numbersPerQuote), Refusals: map[uint32]*relaypb.Refusal{}, Node: node}
+	var places map[string]uint64
+	place := func(label string) uint64 {
+		if places[label] == 0 {
+			if res.Labels = append(res.Labels, label); places == nil {
+				places = map[string]uint64{}
+			}
+			places[label] = uint64(len(res.Labels))
+		}
+		return places[label]
+	}
 	for i := range quotes {
 		q := &quotes[i]
+		var label, relabel uint64
+		if q.Label != "" {
+			label = place(q.Label)
+		}
+		if q.Relabel != nil {
+			relabel = place(*q.Relabel)
+		}
 		res.Numbers = append(res.Numbers, uint64(q.Cell), uint64(q.Value), uint64(q.Previous), q.Demand, q.Supply, uint64(q.Epoch), q.Version,
-			uint64(q.Published), uint64(q.Watermark), q.Policy, q.Cap, uint64(q.AsOf), uint64(len(q.Receipt)))
+			uint64(q.Published), uint64(q.Watermark), q.Policy, q.Cap, uint64(q.AsOf), uint64(len(q.Receipt)), label, relabel)
 		res.Receipts = append(res.Receipts, q.Receipt...)
 		if q.Refused != nil {
 			res.Refusals[uint32(i)] = EncodeRefusal(q.Refused)
@@ -228,8 +245,14 @@ func DecodeQuotes(res *relaypb.Quotes, region event.Region) ([]Quote, error) {
 		q.Published, q.Watermark = event.Millis(n[7]), event.Millis(n[8])
 		q.Policy, q.Cap = n[9], n[10]
 		q.AsOf = event.Millis(n[11])
-		if n[12] > uint64(len(receipts)) {
+		if n[12] > uint64(len(receipts)) || max(n[13], n[14]) > uint64(len(res.Labels)) {
 			return nil, ErrBadAnswer
+		}
+		if n[13] != 0 {
+			q.Label = res.Labels[n[13]-1]
+		}
+		if n[14] != 0 {
+			q.Relabel = &res.Labels[n[14]-1]
 		}
 		q.Receipt, receipts = receipts[:n[12]], receipts[n[12]:]
 		q.Region, q.Node = region, res.Node

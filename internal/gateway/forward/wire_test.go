@@ -11,6 +11,7 @@ import (
 func TestQuotesCrossToAPeerWhole(t *testing.T) {
 	full := Quote{Region: event.West, Node: "west-1"}
 	full.Cell, full.Value, full.Previous, full.Demand, full.Supply, full.Epoch, full.Version = 0x892a100d2c3ffff, 120, 110, 3, 4, 5, 6
+	full.Label = "control"
 	full.Published, full.Watermark, full.Policy, full.Cap, full.AsOf, full.Receipt = 7, 8, 9, 1<<63, 13, "first"
 	refused := Quote{Region: event.West, Node: "west-1", Refused: refusal.New(refusal.NotOwner, "not ours")}
 	last := full

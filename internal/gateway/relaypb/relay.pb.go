@@ -615,7 +615,9 @@ type Quotes struct {
 	// The node that published them.
 	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// That node is overloaded, though it may have refused nothing.
-	Overloaded    bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The quotes' labels, which their numbers give by place, from 1.
+	Labels        []string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +685,13 @@ func (x *Quotes) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Quotes) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 // See board.Query.
@@ -2524,7 +2533,7 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\fQuoteRequest\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x06R\x05cells\x12\x1f\n" +
 	"\vdeclared_ms\x18\x02 \x01(\x03R\n" +
-	"declaredMs\"\x8c\x02\n" +
+	"declaredMs\"\xa4\x02\n" +
 	"\x06Quotes\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12A\n" +
 	"\brefusals\x18\x03 \x03(\v2%.twinsurge.relay.Quotes.RefusalsEntryR\brefusals\x12\x1a\n" +
@@ -2532,7 +2541,8 @@ const file_twinsurge_relay_relay_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
-	"overloaded\x1aU\n" +
+	"overloaded\x12\x16\n" +
+	"\x06labels\x18\x06 \x03(\tR\x06labels\x1aU\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.twinsurge.relay.RefusalR\x05value:\x028\x01\"\xe3\x01\n" +

@@ -24,6 +24,7 @@ type packedStep struct {
 	date     event.Millis // the latest of the rows, from which they count back
 	products uint64       // a bit for each that has a row
 	fine     []event.Cell // those with a row that is not in whole tenths
+	labels   []string     // the first is empty
 	index    []row        // in order of cell
 	rows     []byte       // see docs/formats/mirror.md. No row depends on another, so any of them may be sent alone
 }
@@ -31,6 +32,7 @@ type packedStep struct {
 type row struct {
 	cell       event.Cell
 	start, end uint32 // in packedStep.rows
+	label      uint32 // in packedStep.labels
 }
 
 // spareRows keeps the memory in which rows are written before their size is known.
@@ -46,6 +48,8 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 	spare := spareRows.Get().(*[]byte)
 	defer spareRows.Put(spare)
 	rows := (*spare)[:0]
+	s.labels = []string{""}
+	places := map[string]uint32{}
 	for _, list := range [...][]board.Dated{parsed.Restated, parsed.Published} {
 		for i := range list {
 			q, start := &list[i], len(rows)
@@ -53,7 +57,10 @@ func pack(logged *leasepb.Step, parsed *board.Step) *packedStep {
 				uint64(q.Value.Code()), uint64(q.Previous.Code()), q.Demand, q.Supply, q.Policy, q.Cap} {
 				rows = binary.AppendUvarint(rows, v)
 			}
-			s.index = append(s.index, row{q.Cell, uint32(start), uint32(len(rows))})
+			if q.Label != "" && places[q.Label] == 0 {
+				places[q.Label], s.labels = uint32(len(s.labels)), append(s.labels, q.Label)
+			}
+			s.index = append(s.index, row{q.Cell, uint32(start), uint32(len(rows)), places[q.Label]})
 			if !q.Value.InTenths() || !q.Previous.InTenths() {
 				s.fine = append(s.fine, q.Cell)
 			}
@@ -75,7 +82,7 @@ func (s *packedStep) zoneTerm(r row) zone.Term {
 func compareRow(r row, cell event.Cell) int { return cmp.Compare(r.cell, cell) }
 
 func (s *packedStep) memoryBytes() int64 {
-	const overhead, bytesPerRow = 500, 16
+	const overhead, bytesPerRow = 500, 24
 	return int64(overhead + len(s.Body) + cap(s.rows) + cap(s.index)*bytesPerRow + cap(s.fine)*8)
 }
 
@@ -104,17 +111,29 @@ func (s Step) InTenths() bool {
 	})
 }
 
-// Packed returns the step as mirrors read it.
-func (s Step) Packed() *apiv1.MirrorUpdate_Step {
-	rows := s.rows
-	if len(s.picked) < len(s.index) {
-		rows = make([]byte, 0, len(s.rows)*len(s.picked)/len(s.index))
-		for _, row := range s.picked {
-			rows = append(rows, s.rows[row.start:row.end]...)
+// Packed returns the step as mirrors read it: in one part for each label.
+func (s Step) Packed() (parts []*apiv1.MirrorUpdate_Step) {
+	add := func(label uint32, rows []byte) *apiv1.MirrorUpdate_Step {
+		part := &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.holder.node, RangeTerm: uint32(s.holder.term),
+			WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows, VoidMs: int64(s.void)}
+		if parts = append(parts, part); label != 0 {
+			part.Label = &s.labels[label]
 		}
+		return part
 	}
-	return &apiv1.MirrorUpdate_Step{OwnerRegion: event.Region(s.Region).String(), OwnerNode: s.holder.node, RangeTerm: uint32(s.holder.term),
-		WatermarkMs: int64(s.watermark), DateMs: int64(s.date), Rows: rows, VoidMs: int64(s.void)}
+	if len(s.labels) == 1 && len(s.picked) == len(s.index) {
+		add(0, s.rows)
+		return parts
+	}
+	byLabel, room := make([]*apiv1.MirrorUpdate_Step, len(s.labels)), len(s.rows)*len(s.picked)/len(s.index)/max(len(s.labels)-1, 1)
+	for _, row := range s.picked {
+		if byLabel[row.label] == nil {
+			byLabel[row.label] = add(row.label, make([]byte, 0, room))
+		}
+		part := byLabel[row.label]
+		part.Rows = append(part.Rows, s.rows[row.start:row.end]...)
+	}
+	return parts
 }
 
 // spareSteps keeps the memory of parsed steps, so that no stream holds on to that of its largest.

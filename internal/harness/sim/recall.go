@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
+	"github.com/twinsurge/twinsurge/internal/harness/sim/audit"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
 	"github.com/twinsurge/twinsurge/internal/policy/rule"
@@ -29,6 +30,7 @@ type showing struct {
 	first, last event.Millis
 	asOf        [2]event.Millis // the least and the greatest that came with it
 	latestDate  event.Millis    // see run.latestDate
+	labels      []labelled      // the first and the last read of each run of one label
 	twinHad     event.Millis    // at the last read, the twin had the region's entries up to this commit time
 }
 
@@ -118,9 +120,11 @@ func (r *run) noteShown(read *priceRead) {
 		shown[n].last = read.now
 		shown[n].twinHad = read.twinHad
 		shown[n].asOf = [2]event.Millis{min(shown[n].asOf[0], read.got.AsOf), max(shown[n].asOf[1], read.got.AsOf)}
+		shown[n].noteLabel(&read.got)
 		return
 	}
-	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read), read.twinHad})
+	r.shown[read.got.Cell] = append(shown, showing{read.got, read.n.region, read.now, read.now, [2]event.Millis{read.got.AsOf, read.got.AsOf}, r.latestDate(read),
+		[]labelled{{read.got.AsOf, audit.LabelOf(&read.got)}}, read.twinHad})
 	r.fail(r.checkSuccession(shown, read))
 }
 
@@ -307,7 +311,7 @@ func (r *run) checkInForce(h *recollection, s *showing, final event.Millis) erro
 		}
 		r.Reached["past price judged"]++
 	}
-	return nil
+	return r.checkLabels(h, s, final)
 }
 
 // clockError is how far from a true time the cluster's own may be, while most clocks are right.

@@ -79,7 +79,8 @@ func (g *region) putSomePolicy() {
 			Cushion: &t.Cushion, Smoothing: &t.Smoothing, Deadband: new(world.Pick(r.World, 0, 0.3)),
 			Weights: world.Pick(r.World, nil, []uint32{0, 0, 1}, []uint32{1 << 20, 1 << 20, 1 << 20})}
 		if r.shape.experiments {
-			r.experiment(&t, asked)
+			r.experiment(&t, asked, fmt.Sprintf("%x.%d", put.RequestId>>48, len(p.Rules)))
+			r.schedule(p, put, t, asked)
 		}
 		p.Rules, put.Rules = append(p.Rules, t), append(put.Rules, asked)
 	}
@@ -90,7 +91,7 @@ func (g *region) putSomePolicy() {
 }
 
 // experiment gives a rule some of the fields that came with version 6, as the judge has it and as it is sent.
-func (r *run) experiment(t *audit.Rule, asked *apiv1.Rule) {
+func (r *run) experiment(t *audit.Rule, asked *apiv1.Rule, label string) {
 	t.Tick = world.Pick[rule.Hundredths](r.World, 1, 5, 10, 30, 100)
 	t.Max = world.Pick(r.World, t.Max, 125, 277)
 	t.Step = world.Pick(r.World, t.Step, 7, 25)
@@ -99,6 +100,32 @@ func (r *run) experiment(t *audit.Rule, asked *apiv1.Rule) {
 		asked.Min = new(t.Min.Float())
 	}
 	asked.Tick, asked.Max, asked.Step = new(t.Tick.Float()), new(t.Max.Float()), new(t.Step.Float())
+	if r.Chance(0.7) {
+		t.Label, asked.Label = label, new(label)
+	}
+	if r.Chance(0.5) {
+		return
+	}
+	t.Every, t.Seed = world.Pick[event.Millis](r.World, 1000, 1100, 3000), r.Rand.Uint64()
+	asked.Switchback = &apiv1.Switchback{EveryMs: int64(t.Every), Seed: t.Seed}
+	for i, highest := range []rule.Hundredths{t.Max, max(t.Min, 110), 400} {
+		arm := *t
+		arm.Label, arm.Max, arm.Arms = fmt.Sprint(label, "/", i), highest, nil
+		t.Arms = append(t.Arms, arm)
+		asked.Switchback.Arms = append(asked.Switchback.Arms, &apiv1.Switchback_Arm{Label: arm.Label, Max: new(highest.Float())})
+	}
+}
+
+// schedule may put a copy of a rule, with another max, before it for a few seconds.
+func (r *run) schedule(p *audit.Policy, put *apiv1.PutPolicyRequest, t audit.Rule, asked *apiv1.Rule) {
+	if r.Chance(0.6) {
+		return
+	}
+	t.From = r.Now() + event.Millis(r.Rand.IntN(3000))
+	t.Until, t.Max, t.Label, t.Arms = t.From+1+event.Millis(r.Rand.IntN(4000)), max(t.Min, world.Pick[rule.Hundredths](r.World, 100, 105, 350)), t.Label+" for now", nil
+	asked = proto.CloneOf(asked)
+	asked.FromMs, asked.UntilMs, asked.Max, asked.Label, asked.Switchback = new(int64(t.From)), new(int64(t.Until)), new(t.Max.Float()), new(t.Label), nil
+	p.Rules, put.Rules = append(p.Rules, t), append(put.Rules, asked)
 }
 
 // askWithCopies sends a request at once, and twice more as a slow network or a client's retry would deliver it.

@@ -119,7 +119,7 @@ func (r *Register) forgetEnded(at Stamp) *Register {
 // It goes by a record, and not by a rule of mergePolicies, so that every release replays a log to the same digest.
 func (r *Register) forgetPolicies(at Stamp) *Register {
 	for i, rules := 1, 0; i < len(r.policies)-1; i++ {
-		if rules += len(r.policies[i].Rules); rules > maxPastRules {
+		if rules += weighRules(r.policies[i].Rules); rules > maxPastRules {
 			return r.Apply(&pb.Records{Horizon: &pb.Horizon{FirstPolicy: r.policies[i].Version}})
 		}
 	}
@@ -198,7 +198,7 @@ func smooths(r *apiv1.Rule) bool { return r.GetSmoothing() != 0 }
 // BeginsSmoothing reports whether some rules may smooth a cell that a policy doesn't.
 func BeginsSmoothing(rules []*apiv1.Rule, current *apiv1.Policy) bool {
 	alike := func(a, b *apiv1.Rule) bool {
-		return smooths(a) == smooths(b) && a.GetProduct() == b.GetProduct() && slices.Equal(a.GetAreas(), b.GetAreas())
+		return smooths(a) == smooths(b) && Bounded(a) == Bounded(b) && a.GetProduct() == b.GetProduct() && slices.Equal(a.GetAreas(), b.GetAreas())
 	}
 	return slices.ContainsFunc(rules, smooths) && !slices.EqualFunc(rules, current.GetRules(), alike)
 }

@@ -79,7 +79,7 @@ func packPolicy(p *apiv1.Policy, at event.Millis) *pb.Archived {
 	head := &apiv1.Policy{Version: p.Version, CommitMs: p.CommitMs, SetBy: p.SetBy, SetIn: p.SetIn, Replaces: p.Replaces, RequestId: p.RequestId, Reason: p.Reason}
 	overhead := 0
 	for _, r := range p.Rules {
-		overhead += parsedRuleBytes + parsedAreaBytes*len(r.GetAreas())
+		overhead += parsedRuleBytes*(1+len(r.GetSwitchback().GetArms())) + parsedAreaBytes*len(r.GetAreas())
 	}
 	a := pack(&apiv1.Policy{Rules: p.Rules}, overhead, at)
 	a.Head = &pb.Archived_Policy{Policy: head}

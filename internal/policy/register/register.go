@@ -110,7 +110,7 @@ func latest(steps []step) []step {
 
 func countRules(policies []*apiv1.Policy) (rules int) {
 	for _, p := range policies {
-		rules += len(p.Rules)
+		rules += weighRules(p.Rules)
 	}
 	return rules
 }

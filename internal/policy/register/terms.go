@@ -64,12 +64,12 @@ func check(request *pb.Request, cluster *rule.Cluster, compile compiler, thoroug
 	case *pb.Request_LiftCap:
 		_, err = ParseCapID(call.LiftCap.GetId())
 	case *pb.Request_PutPolicy:
-		if rules := call.PutPolicy.GetRules(); len(rules) > maxRules {
-			err = fmt.Errorf("rules: a policy may have %d, each of which may have many areas", maxRules)
+		if rules := call.PutPolicy.GetRules(); weighRules(rules) > maxRules {
+			err = fmt.Errorf("rules: a policy may have %d, counting arms, each of which may have many areas", maxRules)
 		} else if clauses, invalid := parseRules(rules, cluster, compile); invalid != nil {
 			err = invalid
 		} else if thorough {
-			err = checkFloors(clauses, cluster)
+			err = cmp.Or(checkFloors(clauses, cluster), checkSmoothing(rules, cluster))
 		}
 	}
 	if len(cmp.Or(request.GetSetCap().GetReason(), request.GetLiftCap().GetReason(), request.GetPutPolicy().GetReason())) > maxReasonBytes {
@@ -109,17 +109,18 @@ func parseCap(in *apiv1.Cap, cluster *rule.Cluster) (c rule.Cap, err error) {
 	return c, err
 }
 
-func parseRules(in []*apiv1.Rule, cluster *rule.Cluster, compile compiler) (clauses []rule.Clause, _ error) {
+func parseRules(in []*apiv1.Rule, cluster *rule.Cluster, compile compiler) (clauses []rule.Clause, err error) {
 	compiled := targets{}
-	for i, r := range in {
-		c, err := parseRule(r, cluster)
-		if err == nil && r.Target != nil {
+	parse := func(r *apiv1.Rule) (c rule.Clause, err error) {
+		if c.Rule, err = parseTerms(r, cluster); err == nil && r.Target != nil {
 			c.Formula, err = compiled.formula(*r.Target, cluster, compile)
 		}
-		if err != nil {
+		return c, err
+	}
+	for i, r := range in {
+		if clauses, err = appendClauses(clauses, r, cluster, parse); err != nil {
 			return nil, fmt.Errorf("rules[%d].%w", i, err)
 		}
-		clauses = append(clauses, c)
 	}
 	return clauses, nil
 }
@@ -139,8 +140,8 @@ func (t targets) formula(text string, cluster *rule.Cluster, compile compiler) (
 	return t[text], nil
 }
 
-func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error) {
-	c.Rule = cluster.Price
+func parseTerms(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Rule, err error) {
+	c = cluster.Price
 	if err = cmp.Or(setPrice(&c.Max, "max", in.Max), setPrice(&c.Min, "min", in.Min), setPrice(&c.Step, "step", in.Step),
 		setPrice(&c.Tick, "tick", in.Tick), setPrice(&c.Deadband, "deadband", in.Deadband)); err != nil {
 		return c, err
@@ -160,10 +161,8 @@ func parseRule(in *apiv1.Rule, cluster *rule.Cluster) (c rule.Clause, err error)
 	for i, w := range in.Weights {
 		c.Weights[i] = uint64(w)
 	}
-	if err = c.Validate(); err == nil {
-		c.Scope, err = parseScope(in.Areas, in.Product, cluster)
-	}
-	return c, err
+	c.Label = in.GetLabel()
+	return c, cmp.Or(c.Validate(), checkLabel(c.Label))
 }
 
 // setPrice leaves a number as it is unless the field is given.
@@ -218,7 +217,7 @@ func (r *Register) recall(version uint64, cluster *rule.Cluster) *rule.Book {
 	if i := slices.IndexFunc(r.Policies(), func(p *apiv1.Policy) bool { return p.Version == version }); i >= 0 {
 		policy = r.policies[i]
 	}
-	book, _ := index(policy, nil, cluster, compileOrFail)
+	book, _ := Stored(policy, cluster)
 	return book
 }
 
@@ -247,6 +246,11 @@ func Book(in *apiv1.Policy, inForce []*apiv1.Cap, cluster *rule.Cluster) (*rule.
 		return nil, err
 	}
 	return index(in, inForce, cluster, formula.CompileStored)
+}
+
+// Stored indexes a policy that the cluster has taken, without caps.
+func Stored(in *apiv1.Policy, cluster *rule.Cluster) (*rule.Book, error) {
+	return index(in, nil, cluster, compileOrFail)
 }
 
 // index doesn't hold a policy to the limits of Check, since an earlier release may have stored it.

@@ -33,6 +33,14 @@ func newField(r *apiv1.Rule) string {
 		return "tick"
 	case r.Min != nil:
 		return "min"
+	case r.FromMs != nil:
+		return "from_ms"
+	case r.UntilMs != nil:
+		return "until_ms"
+	case r.Label != nil:
+		return "label"
+	case r.Switchback != nil:
+		return "switchback"
 	}
 	return ""
 }

@@ -41,10 +41,11 @@ type Scope struct {
 	Product *event.Product // nil means all
 }
 
-// Clause is a rule and what it covers.
+// Clause is a rule with what it covers and when.
 type Clause struct {
 	Scope
 	Rule
+	Schedule
 }
 
 // Cap holds prices down.
@@ -57,12 +58,13 @@ type Cap struct {
 // Book finds a cell's Terms by walking down H3's hierarchy for as long as any area lies
 // ahead, so the time doesn't depend on how many rules and caps there are. It is never changed.
 type Book struct {
-	Version uint64          // of the policy
-	Reads   Set             // by any rule's Formula
-	Signals event.SignalSet // likewise
-	Smooths bool            // some rule has Smoothing
-	Floors  *Floors
-	Past    Past
+	Version  uint64          // of the policy
+	Reads    Set             // by any rule's Formula
+	Signals  event.SignalSet // likewise
+	Smooths  bool            // some rule has Smoothing
+	Labelled bool            // or a Label
+	Floors   *Floors
+	Past     Past
 	// LostProducts are named by rules or caps, and not declared, so those match no cell.
 	LostProducts []string
 	// Recall indexes one of the Past's policies, without caps. It returns nil if this node can't price by it.
@@ -71,6 +73,8 @@ type Book struct {
 	clauses []Clause // the policy's, and then the default
 	caps    []Cap    // after a zero one for none
 
+	timetable *timetable // nil unless some clause has a Schedule
+	period    period     // for which the tries hold
 	forAll    trie
 	byProduct map[event.Product]*trie // those that name one
 }
@@ -98,8 +102,28 @@ func (m match) with(o match) match {
 
 // NewBook indexes valid rules, and the caps in force. Cells that no clause matches get the fallback.
 func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
-	none := match{rule: int32(len(policy.Clauses)), ceiling: math.MaxUint32}
-	b := &Book{Version: policy.Version, Floors: policy.Floors, clauses: append(slices.Clip(policy.Clauses), Clause{Rule: fallback}), caps: []Cap{{}}, forAll: newTrie(none), byProduct: map[event.Product]*trie{}}
+	b := &Book{Version: policy.Version, Floors: policy.Floors, clauses: append(slices.Clip(policy.Clauses), Clause{Rule: fallback}), caps: append([]Cap{{}}, caps...)}
+	for i := range policy.Clauses {
+		c := &policy.Clauses[i]
+		b.Smooths, b.Labelled = b.Smooths || c.Smoothing != 0, b.Labelled || c.Label != ""
+		if c.Formula != nil {
+			b.Reads |= c.Formula.Reads
+			for _, v := range c.Formula.Signals {
+				b.Signals = b.Signals.With(v.Signal)
+			}
+		}
+		if c.Schedule != (Schedule{}) && b.timetable == nil {
+			b.timetable = new(timetable)
+		}
+	}
+	b.index(0)
+	return b
+}
+
+// index makes the tries of the caps, and of the clauses that match at a time.
+func (b *Book) index(at event.Millis) {
+	none := match{rule: int32(len(b.clauses) - 1), ceiling: math.MaxUint32}
+	b.period, b.forAll, b.byProduct = always, newTrie(none), map[event.Product]*trie{}
 	add := func(s Scope, m match) {
 		t := &b.forAll
 		if s.Product != nil {
@@ -110,24 +134,19 @@ func NewBook(fallback Rule, policy Policy, caps []Cap) *Book {
 		}
 		t.add(s.Areas, m, none)
 	}
-	for i, c := range policy.Clauses {
-		if b.Smooths = b.Smooths || c.Smoothing != 0; c.Formula != nil {
-			b.Reads |= c.Formula.Reads
-			for _, v := range c.Formula.Signals {
-				b.Signals = b.Signals.With(v.Signal)
-			}
+	for i := range none.rule {
+		c := &b.clauses[i]
+		if b.period.narrow(&c.Schedule, at); c.matchesAt(at) {
+			add(c.Scope, match{rule: i, ceiling: none.ceiling})
 		}
-		add(c.Scope, match{rule: int32(i), ceiling: none.ceiling})
 	}
-	for _, c := range caps {
-		b.caps = append(b.caps, c)
-		add(c.Scope, match{none.rule, int32(len(b.caps) - 1), c.Max})
+	for i, c := range b.caps[1:] {
+		add(c.Scope, match{none.rule, int32(i + 1), c.Max})
 	}
 	b.forAll.handDown(0, b.forAll.bases[:])
 	for _, t := range b.byProduct {
 		t.handDown(0, t.bases[:])
 	}
-	return b
 }
 
 func newTrie(none match) trie { return trie{children: make([][8]int32, 1), matches: []match{none}} }

@@ -25,8 +25,10 @@ func FloorsOf(clauses []Clause, cluster *Cluster) *Floors {
 	}
 	f := new(Floors)
 	var areas []event.Cell
-	for _, c := range clauses {
-		areas = append(areas, c.Areas...)
+	for i, c := range clauses {
+		if i == 0 || !slices.Equal(c.Areas, clauses[i-1].Areas) { // as a rule's arms do
+			areas = append(areas, c.Areas...)
+		}
 	}
 	f.Area = event.NewArea(areas, cluster.Resolution)
 	for product := range event.Product(len(cluster.Products) + 1) {

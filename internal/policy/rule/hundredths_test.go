@@ -97,9 +97,12 @@ func TestABookKnowsWhereItKeepsTenths(t *testing.T) {
 		"another place":    {clauses: []Clause{changed(Scope{Areas: []event.Cell{elsewhere}}, fine)}, want: true},
 		"another product":  {clauses: []Clause{changed(Scope{Product: &pool}, fine)}, want: true},
 		"a hidden tick":    {clauses: []Clause{changed(Scope{Areas: city}, plain), changed(Scope{}, fine)}, want: true},
+		"a later tick":     {clauses: []Clause{{Rule: changed(Scope{}, fine).Rule, Schedule: Schedule{From: 2000}}}},
+		"a past tick":      {clauses: []Clause{{Rule: changed(Scope{}, fine).Rule, Schedule: Schedule{Until: 1000}}}, want: true},
+		"hidden for now":   {clauses: []Clause{{Rule: Default(), Schedule: Schedule{Until: 2000}}, changed(Scope{}, fine)}},
 		"a half-hidden":    {clauses: []Clause{changed(Scope{Areas: []event.Cell{airport}}, plain), changed(Scope{}, fine)}},
 	} {
-		if got := NewBook(Default(), Policy{Clauses: c.clauses}, c.caps).KeepsTenths(event.NewArea([]event.Cell{airport.Parent(7)}, 9), 0); got != c.want {
+		if got := NewBook(Default(), Policy{Clauses: c.clauses}, c.caps).KeepsTenths(event.NewArea([]event.Cell{airport.Parent(7)}, 9), 0, 1000); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

@@ -23,6 +23,7 @@ type Rule struct {
 	Formula   *Formula   // gives the target in place of Weights and Cushion, unless it is nil
 	Deadband  Hundredths // how far a target must be from the price to move it
 	Smoothing float64    // the weight of the neighbours' own targets, from 0 to 1
+	Label     string
 }
 
 // Default is the rule that the README describes.

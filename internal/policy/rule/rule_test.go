@@ -44,7 +44,7 @@ func TestABookAgreesWithReadingEveryRuleAndCap(t *testing.T) {
 		var policy Policy
 		var caps []Cap
 		for i := range random.IntN(12) {
-			policy.Clauses = append(policy.Clauses, Clause{drawScope(random), Rule{Cushion: uint64(i), Max: Par + Hundredths(random.IntN(50))}})
+			policy.Clauses = append(policy.Clauses, Clause{Scope: drawScope(random), Rule: Rule{Cushion: uint64(i), Max: Par + Hundredths(random.IntN(50))}})
 			caps = append(caps, Cap{uint64(i + 1), drawScope(random), Par + Hundredths(random.IntN(50))})
 		}
 		book := NewBook(Default(), policy, caps)
@@ -100,7 +100,7 @@ func BenchmarkFor(b *testing.B) {
 	var policy Policy
 	var caps []Cap
 	for i := range 1000 {
-		policy.Clauses = append(policy.Clauses, Clause{Scope{Areas: drawAreas(random, 3, 4)}, Default()})
+		policy.Clauses = append(policy.Clauses, Clause{Scope: Scope{Areas: drawAreas(random, 3, 4)}, Rule: Default()})
 		caps = append(caps, Cap{uint64(i + 1), Scope{Areas: drawAreas(random, 3, 4)}, 200})
 	}
 	book, cells := NewBook(Default(), policy, caps), drawAreas(random, 1<<16, 9)

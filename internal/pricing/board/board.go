@@ -3,7 +3,6 @@ package board
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -22,9 +21,11 @@ type Board struct {
 	cluster *settings.Cluster
 
 	table[entry]
-	receipts receipts
-	surging  *surging
-	bases    []Basis // few, so that an entry needs only a place in it
+	receipts  receipts
+	surging   *surging
+	bases     []Basis       // few, so that an entry needs only a place in it
+	places    map[Basis]int // in bases
+	lastBasis int           // the last that was put
 
 	// Rings is the caller's to keep up. It is here to be saved with the prices.
 	Rings Rings
@@ -40,6 +41,9 @@ type Board struct {
 	calmAt  event.Millis    // the latest date of a fall to par, which Surging shows before that date
 
 	overruled map[event.Cell]numbers // see Contradicted
+
+	followed [2]uint64 // by region
+	labelled bool
 
 	edition int
 }
@@ -60,7 +64,7 @@ type last struct {
 
 // New returns a Board on which no cell has published.
 func New(cluster *settings.Cluster) *Board {
-	return &Board{cluster: cluster}
+	return &Board{cluster: cluster, places: map[Basis]int{}}
 }
 
 // Quote returns a cell's latest quote. One that has none is at par, and its Published is zero.
@@ -120,6 +124,7 @@ func (b *Board) Has(r event.Region, commit event.Millis) bool { return commit <=
 func (b *Board) Apply(s *Step) {
 	b.last[s.Region] = last{s.Commit, s.Term, s.Node, b.Inherited(s.Region, s.Term)}
 	s.Vouch(&b.vouched)
+	b.follow(s)
 	if s.Claims() || len(s.Carried) > 0 {
 		b.edition++
 	}
@@ -160,18 +165,24 @@ func (b *Board) Yields(z event.Cell, s *Step) bool {
 }
 
 func (b *Board) put(q *Dated) {
-	basis := len(b.bases) - 1
-	if basis < 0 || b.bases[basis] != q.Basis {
-		if basis = slices.Index(b.bases, q.Basis); basis < 0 {
-			basis, b.bases = len(b.bases), append(b.bases, q.Basis)
-		}
+	if b.lastBasis >= len(b.bases) || b.bases[b.lastBasis] != q.Basis {
+		b.lastBasis = b.placeOf(q.Basis)
 	}
 	e := b.claim(q.Cell)
-	*e = entry{q.numbers, uint32(basis), b.receipts.replace(e.receipt, q.Receipt)}
+	*e = entry{q.numbers, uint32(b.lastBasis), b.receipts.replace(e.receipt, q.Receipt)}
 	b.noteChange(&q.Quote)
 	if q.Value == rule.Par {
 		b.calmAt = max(b.calmAt, q.Published)
 	}
+}
+
+func (b *Board) placeOf(basis Basis) int {
+	place, known := b.places[basis]
+	if !known {
+		place, b.bases = len(b.bases), append(b.bases, basis)
+		b.places[basis] = place
+	}
+	return place
 }
 
 // Forget drops the quotes that have rested at par since before that time, and raises the version
@@ -200,11 +211,11 @@ func (b *Board) forget(unwanted func(*entry) bool) {
 func (b *Board) compactBases() {
 	old, places := b.bases, make([]uint32, len(b.bases)) // each is one more than the new place, or zero
 	b.bases = nil
+	clear(b.places)
 	for i := range b.entries {
 		e := &b.entries[i]
 		if places[e.basis] == 0 {
-			b.bases = append(b.bases, old[e.basis])
-			places[e.basis] = uint32(len(b.bases))
+			places[e.basis] = uint32(b.placeOf(old[e.basis]) + 1)
 		}
 		e.basis = places[e.basis] - 1
 	}

@@ -152,7 +152,7 @@ func logged(t *testing.T, s *Step) *Step {
 }
 
 func dated(n int, term zone.Term, version uint64, value rule.Hundredths) Dated {
-	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 110, Published: noon}, Basis{Policy: version % 2}}, term,
+	return Dated{Quote{numbers{Cell: stadium + event.Cell(n)<<18, Version: version, Value: value, Previous: 110, Published: noon}, Basis{Policy: version % 2, Label: []string{"", "control"}[n%2]}}, term,
 		rule.Receipt(strings.Repeat("r", int(value)%4*5))}
 }
 

@@ -66,6 +66,7 @@ func (m moves) after(ticks event.Millis) moves {
 type Basis struct {
 	Policy uint64 // the policy's version
 	Cap    uint64 // the cap that held it down, or zero
+	Label  string // of the rule or the arm
 }
 
 // Publication is a Quote as an owner gives it out.
@@ -76,6 +77,8 @@ type Publication struct {
 	Receipt   rule.Receipt
 	// AsOf is a time at which the history has this publication in force. Records of the history leave it out.
 	AsOf event.Millis
+	// Relabel is the label in force at AsOf, or nil if that is the Quote's own.
+	Relabel *string
 	// UnlessStep is the seq of the owner's step in flight, if that has replaced the publication provided that the log has accepted it.
 	UnlessStep uint64
 	// Until is set if a committed step is about to replace the publication: a log that has passed this time shows that the owner's clocks have stood still.
@@ -97,7 +100,11 @@ const MaxPageBytes = 7 << 19
 // MessageBytes bounds the size in protobuf of a node's publication.
 func (p *Publication) MessageBytes(node string) int {
 	const otherFields = 256
-	return otherFields + len(node) + p.Receipt.MessageBytes()
+	size := otherFields + len(node) + p.Receipt.MessageBytes() + len(p.Label)
+	if p.Relabel != nil {
+		size += len(*p.Relabel)
+	}
+	return size
 }
 
 // Surges reports whether this is an owner's answer that a cap might lower.

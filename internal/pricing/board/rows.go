@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/zone"
@@ -43,7 +45,7 @@ func pack(n int, quote func(i int) (*numbers, group), receipt func(row []byte, i
 		q, g := quote(i)
 		if w == nil || g != current {
 			if w, current = writers[g], g; w == nil {
-				w = &writer{&boardpb.Quotes{ZoneTerm: uint32(g.zoneTerm), PolicyVersion: g.Policy, Cap: g.Cap,
+				w = &writer{&boardpb.Quotes{ZoneTerm: uint32(g.zoneTerm), PolicyVersion: g.Policy, Cap: g.Cap, Label: g.Label,
 					FirstCell: uint64(q.Cell), FirstPublishedMs: int64(q.Published), Shift: shift, Receipts: g.receipts}, q.Cell}
 				if writers[g], packed = w, append(packed, w.Quotes); i == 0 {
 					const usualRowBytes = 14
@@ -110,11 +112,13 @@ type rowReader struct {
 	reader
 	group *boardpb.Quotes
 	cell  event.Cell   // of the last row
+	label string       // a copy, since the group may point into a step
 	rows  rule.Receipt // for all the receipts to share
 }
 
 func rowsOf(g *boardpb.Quotes) rowReader {
-	in := rowReader{reader: reader{bytes: g.Rows}, group: g, cell: event.Cell(g.FirstCell)}
+	in := rowReader{reader: reader{bytes: g.Rows}, group: g, cell: event.Cell(g.FirstCell), label: strings.Clone(g.Label)}
+	in.short = !utf8.ValidString(in.label) // the generated decoder doesn't check, and a snapshot's encoder does
 	if g.Receipts {
 		in.rows = rule.Receipt(g.Rows)
 	}
@@ -126,7 +130,7 @@ func (in *rowReader) read(q *Dated) {
 	g := in.group
 	in.cell += event.Cell(in.signed() << (g.Shift % 64))
 	q.Cell = in.cell
-	q.Basis = Basis{g.PolicyVersion, g.Cap}
+	q.Basis = Basis{g.PolicyVersion, g.Cap, in.label}
 	q.ZoneTerm = zone.Term(g.ZoneTerm)
 	ticks := in.signed()
 	q.Published = event.Millis(g.FirstPublishedMs) + event.Millis(ticks>>1)*Tick

@@ -24,13 +24,13 @@ func (b *Board) Edition() int { return b.edition }
 func (b *Board) snapshot(entries []entry, receipts receipts) (encode func() []byte) {
 	entries, receipts = slices.Clone(entries), slices.Clone(receipts)
 	bases := slices.Clone(b.bases)
-	pb := &boardpb.Board{Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, QuoteCount: uint32(len(entries)),
+	pb := &boardpb.Board{Labelled: b.labelled, Zones: lease.EncodeZones(b.zones), VersionFloor: b.floor, QuoteCount: uint32(len(entries)),
 		Rings: b.Rings.encode(), Overruled: packList(b.listOverruled())}
 	if len(b.spared) > 0 {
 		pb.Spared = lease.EncodeZones(b.spared)
 	}
 	for r, l := range b.last {
-		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, Node: l.node, KeptMs: convert[int64](b.Kept[r])})
+		pb.Last = append(pb.Last, &boardpb.Board_Last{CommitMs: int64(l.commit), Term: l.term, Node: l.node, Followed: b.followed[r], KeptMs: convert[int64](b.Kept[r])})
 	}
 	return func() []byte {
 		pb.Quotes = pack(len(entries), func(i int) (*numbers, group) {
@@ -51,7 +51,9 @@ func (b *Board) Restore(saved []byte) error {
 		return errMalformed
 	}
 	b.zones, b.spared, b.floor = lease.DecodeZones(pb.Zones), lease.DecodeZones(pb.Spared), pb.VersionFloor
+	b.labelled = pb.Labelled
 	for r, l := range pb.Last {
+		b.followed[r] = l.Followed
 		b.last[r], b.Kept[r] = last{commit: event.Millis(l.CommitMs), term: l.Term, node: l.Node}, convert[event.Millis](l.KeptMs)
 	}
 	clear(b.overruled)

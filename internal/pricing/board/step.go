@@ -41,6 +41,8 @@ type Step struct {
 	// Reaffirmed has the quotes in force of cells that were Contradicted. They change no price, and are for the history alone.
 	Reaffirmed Quotes
 
+	Follows *Following // nil unless it is news
+
 	markedLong bool // see MayHaveBeenPassedOver
 }
 
@@ -95,6 +97,9 @@ func (s *Step) Body() []byte {
 	if len(s.Claim) > 0 {
 		pb.Claim = lease.EncodeZones(s.Claim)
 	}
+	if s.Follows != nil {
+		pb.Follows = &boardpb.Following{PolicyVersion: s.Follows.Policy, Zones: lease.EncodeZones(s.Follows.Zones)}
+	}
 	return extended(nil, pb)
 }
 
@@ -137,6 +142,9 @@ func (s *Step) Parse(in *leasepb.Step) error {
 		Policy: pb.PolicyVersion, PolicyWatermark: event.Millis(pb.PolicyWatermarkMs), markedLong: pb.LongReceipts}
 	if pb.Claim != nil {
 		s.Claim = lease.DecodeZones(pb.Claim)
+	}
+	if pb.Follows != nil {
+		s.Follows = &Following{pb.Follows.PolicyVersion, lease.DecodeZones(pb.Follows.Zones)}
 	}
 	err := errors.Join(unpackList(pb.Published, &s.Published), unpackList(pb.Restated, &s.Restated),
 		unpackList(pb.Carried, &s.Carried), unpackList(pb.Reaffirmed, &s.Reaffirmed))

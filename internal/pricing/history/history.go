@@ -38,6 +38,9 @@ type Record struct {
 // It ends a publication that it doesn't restate, as when a takeover missed a cell's first.
 func claimOn(zone event.Cell) event.Cell { return zone + 2 }
 
+// So is a board.Following, with its policy. Its Records count as claims wherever those are kept or left out.
+func followingOn(zone event.Cell) event.Cell { return zone + 4 }
+
 func (r *Record) isClaim() bool { return r.Restated && !r.Reaffirmed && r.Version == 0 }
 
 // Since returns when it came into force.
@@ -50,7 +53,7 @@ func (r *Record) Since() event.Millis {
 
 // outranks reports whether r rather than other is in force, once both have come into force.
 func (r *Record) outranks(other *Record) bool {
-	return r.Epoch > other.Epoch || r.Epoch == other.Epoch && r.Version > other.Version
+	return r.Epoch > other.Epoch || r.Epoch == other.Epoch && (r.Version > other.Version || r.isClaim() && r.Commit > other.Commit)
 }
 
 // Cursor is a place in a range's history: each region's commit time. It means the same at every replica of both regions.
@@ -150,7 +153,7 @@ func Load(pieces []window.Piece, disk window.Disk, keep event.Millis, share *Sha
 
 // Add takes a step that is new to the range, in both its forms. It keeps raw.
 func (h *History) Add(raw *leasepb.Step, step *board.Step) {
-	if len(step.Published)+len(step.Restated)+len(step.Reaffirmed) == 0 && !step.Claims() {
+	if len(step.Published)+len(step.Restated)+len(step.Reaffirmed) == 0 && !step.Claims() && step.Follows == nil {
 		return
 	}
 	e := extent{from: step.Commit, to: step.Commit}

@@ -12,6 +12,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease"
 	"github.com/twinsurge/twinsurge/internal/ownership/lease/leasepb"
+	"github.com/twinsurge/twinsurge/internal/ownership/zone"
 	"github.com/twinsurge/twinsurge/internal/pricing/board"
 	"github.com/twinsurge/twinsurge/internal/pricing/history/historypb"
 	"github.com/twinsurge/twinsurge/internal/state/window"
@@ -49,6 +50,21 @@ func packOrigins(origins []origin) (packed []byte) {
 	return packed
 }
 
+// packLabels adds nothing to an index unless some origin has a label.
+func packLabels(origins []origin, index *historypb.Index) {
+	if !slices.ContainsFunc(origins, func(o origin) bool { return o.Label != "" }) {
+		return
+	}
+	places := map[string]uint32{}
+	for _, o := range origins {
+		if _, known := places[o.Label]; !known {
+			places[o.Label] = uint32(len(index.Labels))
+			index.Labels = append(index.Labels, o.Label)
+		}
+		index.OriginLabels = append(index.OriginLabels, places[o.Label])
+	}
+}
+
 func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 	var o origin
 	in := reader{rest: index.Origins}
@@ -62,6 +78,12 @@ func unpackOrigins(index *historypb.Index) (origins []origin, _ error) {
 		o.epoch, o.Policy, o.Cap = o.epoch+lease.Epoch(in.signed()), o.Policy+uint64(in.signed()), o.Cap+uint64(in.signed())
 		if int(o.node) >= len(index.Nodes) {
 			return nil, errMalformed
+		}
+		if places := index.OriginLabels; len(places) > 0 {
+			if len(origins) >= len(places) || int(places[len(origins)]) >= len(index.Labels) {
+				return nil, errMalformed
+			}
+			o.Label = index.Labels[places[len(origins)]]
 		}
 		_, o.reaffirmed = slices.BinarySearch(index.Reaffirmed, uint32(len(origins)))
 		origins = append(origins, o)
@@ -117,17 +139,22 @@ func eachInSteps(steps []*leasepb.Step, only event.Cell, fn func(*Record)) error
 	return nil
 }
 
-// eachClaimed passes fn a step's claim. One that carries quotes or has exceptions is left out, since it covers zones that stay with their owner.
+// eachClaimed passes fn a step's claim and its Following. A claim that carries quotes or has exceptions is left out, since it covers zones that stay with their owner.
 func eachClaimed(step *board.Step, only event.Cell, fn func(*Record)) {
-	if len(step.Claim) == 0 || len(step.Carried) > 0 || step.Claim.OwnedBy(step.Region.Twin()) != nil {
-		return
-	}
-	for _, z := range step.Claim.Zones() {
-		claim := &Record{Region: step.Region, Node: step.Node, Commit: step.Commit, Restated: true}
-		claim.Cell, claim.Epoch, claim.Published, claim.Watermark = claimOn(z), lease.EpochOf(step.Claim[z], step.Term), step.Commit, step.Watermark
-		if only == anyCell || only == claim.Cell {
-			fn(claim)
+	each := func(terms zone.Table, name func(event.Cell) event.Cell, policy uint64) {
+		for _, z := range terms.Zones() {
+			if only == anyCell || only == name(z) {
+				r := &Record{Region: step.Region, Node: step.Node, Commit: step.Commit, Restated: true}
+				r.Cell, r.Epoch, r.Published, r.Watermark, r.Policy = name(z), lease.EpochOf(terms[z], step.Term), step.Commit, step.Watermark, policy
+				fn(r)
+			}
 		}
+	}
+	if len(step.Claim) > 0 && len(step.Carried) == 0 && step.Claim.OwnedBy(step.Region.Twin()) == nil {
+		each(step.Claim, claimOn, 0)
+	}
+	if step.Follows != nil {
+		each(step.Follows.Zones, followingOn, step.Follows.Policy)
 	}
 }
 

@@ -23,6 +23,8 @@ var ErrTooMany = errors.New("too many publications")
 type View struct {
 	// Lacking is for the caller to set if the twin may have publications that this one's log has lost.
 	Lacking bool
+	// So is Labelled, as the Board has it.
+	Labelled bool
 	// So is the Scope of the range's watermarks.
 	Scope replica.Scope
 	// So are those Watermarks, and Losses: the open-ended gaps of all time, after which commit times may have been used again.
@@ -166,6 +168,22 @@ func (v View) At(cell event.Cell, home event.Region, t event.Millis) (*Record, e
 		return nil, err
 	}
 	return inForce, nil
+}
+
+// FollowedAt returns the Policy of the board.Following by which a cell's owner labelled it at a time from Start on, or zero.
+// A later claim without one ends it: that is a takeover by a region that had heard of no label.
+func (v View) FollowedAt(cell event.Cell, home event.Region, t event.Millis) (policy uint64, err error) {
+	var latest Record
+	for _, name := range [...]event.Cell{followingOn(cell.Zone()), followingOn(zone.AllOf(home)), claimOn(cell.Zone()), claimOn(zone.AllOf(home))} {
+		if err == nil && v.Labelled {
+			err = v.eachUpTo(t, name, func(r *Record) {
+				if r.Commit <= t && r.outranks(&latest) {
+					latest = *r
+				}
+			})
+		}
+	}
+	return latest.Policy, err
 }
 
 // eachUpTo passes fn a cell's records from the parts that begin by a time.

@@ -185,6 +185,7 @@ func (w *writer) sortOrigins(index *historypb.Index) (ranks []int64) {
 		}
 	}
 	index.Origins = packOrigins(sorted)
+	packLabels(sorted, index)
 	return ranks
 }
 

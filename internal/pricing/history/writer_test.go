@@ -65,6 +65,9 @@ func checkSegment(t *testing.T, data []byte, records []Record) {
 func TestASegmentGivesBackItsRecords(t *testing.T) {
 	for _, c := range []struct{ records, cells int }{{0, 1}, {1, 1}, {2, 1}, {5000, 1}, {3 * blockRows, 500}} {
 		records := oddRecords(c.records, c.cells)
+		for i := range records {
+			records[i].Label = []string{"", "control", "gentle"}[i*c.cells%3]
+		}
 		checkSegment(t, written(records), records)
 	}
 }

@@ -76,6 +76,23 @@ func (b *books) recall(version uint64) {
 	}
 }
 
+func (b *books) scheduled() bool {
+	return b.Scheduled() || slices.ContainsFunc(b.earlier, func(e edition) bool { return e.Scheduled() })
+}
+
+// at returns the books with the rules and arms that match at a time.
+func (b *books) at(t event.Millis) *books {
+	if !b.scheduled() {
+		return b
+	}
+	then := *b
+	then.Book, then.earlier = b.At(t), slices.Clone(b.earlier)
+	for i := range then.earlier {
+		then.earlier[i].Book = then.earlier[i].At(t)
+	}
+	return &then
+}
+
 func (b *books) mayWait() bool { return len(b.earlier) > 0 || b.unready }
 
 func (b *books) oldest() edition {

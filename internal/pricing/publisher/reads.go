@@ -117,6 +117,15 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	}
 	out.UnlessStep, out.DraftUntil = r.draftTerms(cell, at.now)
 	out.NextStep = r.applied + 1
+	ceiling := terms.Ceiling
+	if books.scheduled() {
+		terms, ceiling = scheduledTerms(books, cell, min(out.AsOf, r.schedule.present), r.schedule.present)
+	} else if edition.Book != books.Book {
+		ceiling = min(ceiling, books.For(cell).Ceiling)
+	}
+	if !r.label(&out, books.Book) {
+		return board.Publication{}, errNoLease
+	}
 	c := &window.Change{Cell: cell}
 	c.Distinct, c.Slot = locked.Windows().Distinct(cell)
 	in := inputs(terms.Rule, locked.Windows(), c)
@@ -125,10 +134,6 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if out.Published == 0 {
 		out.Demand, out.Supply, out.Policy = terms.Weigh(&c.Riders), terms.Weigh(&c.Drivers), edition.Version
 		out.Receipt = terms.Receipt(&in, own, neighbours)
-	}
-	ceiling := terms.Ceiling
-	if edition.Book != books.Book {
-		ceiling = min(ceiling, books.For(cell).Ceiling)
 	}
 	if out.Value > rule.Par {
 		if out.CapsUntil = at.capsUntil; !at.capsFresh {
@@ -141,10 +146,10 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	if out.OnItsWayTo(goal, terms) { // it is still right, but only for its own date, so that a climb that stalls turns partial
 		checkedAt = max(checkedAt, out.Published)
 	}
-	switch {
-	case out.Value == target && out.Published == 0:
+	switch followed := r.Followed(p.region) == board.ToFollow(books.Book); {
+	case out.Value == target && out.Published == 0 && followed:
 		out.Cap = heldBy
-	case out.Value == goal:
+	case out.Value == goal && followed:
 	case out.Value <= ceiling && (p.standsStill(r, tenure) || !p.worthAWait(r, checkedAt, out.Watermark, inTerm) && !p.worthItsDate(r, cell, checkedAt, next)):
 		out.Watermark = min(out.Watermark, checkedAt)
 		r.waits.noteTurn(p.env.Uptime())
@@ -220,7 +225,7 @@ func (p *Publisher) PriceHistory(id event.Range) (v history.View, marks replica.
 			marks, v.Lacking = replica.Watermarks{min(marks[0], r.unreadableAt-1), min(marks[1], r.unreadableAt-1)}, true
 		}
 		v.Scope = locked.Scope(p.region, v.Start())
-		v.Watermarks = marks
+		v.Watermarks, v.Labelled = marks, r.Labelled()
 		v.Losses = locked.Losses()
 	})
 	return v, marks, err

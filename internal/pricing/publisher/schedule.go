@@ -46,6 +46,9 @@ type upcoming struct {
 // inForceBy returns the time in the log from which it is a fault to give what the step replaces.
 func (u *upcoming) inForceBy() event.Millis { return u.date + timing.Lagging }
 
+// draftedFor returns the time after which the next step is dated.
+func (s *schedule) draftedFor() event.Millis { return max(s.present, s.taken) }
+
 // advance moves the present on, and forgets what is no longer in force.
 func (s *schedule) advance(to event.Millis) {
 	s.present = max(s.present, to)

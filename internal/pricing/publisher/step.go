@@ -34,6 +34,7 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	if p.clockAhead(tenure) || r.resuming && (locked.At().Least() < tenure.Since || p.standsStill(r, tenure)) {
 		return
 	}
+	books = books.at(board.NextTick(r.schedule.draftedFor()))
 	s := &p.step
 	*s = board.Step{Region: p.region, Node: p.env.Self().Node, Watermark: min(locked.Watermark(), books.oldest().through), Published: s.Published[:0]}
 	sure := tenure.Sure(p.env.Uptime())
@@ -67,10 +68,11 @@ func (p *Publisher) draft(id event.Range, r *priced, locked replica.Locked, tenu
 	} else {
 		p.reaffirm(s, r, tenure)
 	}
+	s.Follows = r.FollowingFor(s, books.Book)
 	forgotten := r.Zones().Above(tenure.Zones)
 	s.Whole = forgotten == nil && latestZones(r, tenure).Above(r.Zones()) == nil
 	summary := r.summary(id, p.now()-locked.Watermark())
-	if len(s.Published)+len(s.Reaffirmed)+len(p.notices)+len(summary) == 0 && !s.Claims() && !r.inFlight() && forgotten == nil && !r.resuming {
+	if len(s.Published)+len(s.Reaffirmed)+len(p.notices)+len(summary) == 0 && !s.Claims() && s.Follows == nil && !r.inFlight() && forgotten == nil && !r.resuming {
 		r.checkedAt = s.Watermark
 		r.noteChecked(looked)
 		return
@@ -209,7 +211,7 @@ func (r *priced) settle(slot window.Slot, own rule.Hundredths) {
 
 // move fills in the publications of the cells that are off their targets, and the notices.
 func (p *Publisher) move(s *board.Step, r *priced, windows *window.Range, tenure lease.Tenure, books *books, declaring bool) {
-	now, announcing := max(r.schedule.present, r.schedule.taken), r.announcing()
+	now, announcing := r.schedule.draftedFor(), r.announcing()
 	// The feed may be seconds behind that date. The windows can't come back, so a clock alone must not move them.
 	windows.Advance(min(r.schedule.present, tenure.LogTime(p.env.Uptime())).Second(), 0)
 	r.changes(windows, func(changes []window.Change) {
@@ -274,7 +276,7 @@ func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim,
 		drop := a.explain(next, windows, neighbours)
 		if next.Cap != 0 && neighbours == rule.Unheard {
 			drop.Demand, drop.Supply = q.Demand, q.Supply
-			drop.Policy = q.Policy
+			drop.Policy, drop.Label = q.Policy, q.Label
 			drop.Receipt = r.Receipt(a.Cell)
 		}
 		s.Published = append(s.Published, drop)
@@ -287,6 +289,7 @@ func approachUnsmoothed(s *board.Step, r *priced, windows *window.Range, a *aim,
 // explain adds to a quote what it was made from.
 func (a *aim) explain(next board.Quote, windows *window.Range, neighbours rule.Mean) board.Dated {
 	next.Demand, next.Supply, next.Policy = a.terms.Weigh(&a.Riders), a.terms.Weigh(&a.Drivers), a.policy
+	next.Label = a.terms.Label
 	in := inputs(a.terms.Rule, windows, a.Change)
 	return board.Dated{Quote: next, ZoneTerm: a.zoneTerm, Receipt: a.terms.Receipt(&in, a.own, neighbours)}
 }

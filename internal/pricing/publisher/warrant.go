@@ -48,10 +48,15 @@ func (p *Publisher) Warrant(id event.Range) (w board.Warrant, err error) {
 		err = errCapUnheard
 		latest := p.latestBooks()
 		for _, o := range r.obeyed {
-			if o.book == latest.Book {
+			if o.book.SameAs(latest.Book) {
 				o.heard = latest.heard
 			}
-			if until, fresh := p.capsUntil(&books{heard: o.heard}, id); fresh {
+			until, fresh := p.capsUntil(&books{heard: o.heard}, id)
+			if lasts := event.Millis(wordLasts.Milliseconds()); o.book.Until() < until-lasts { // a rule or an arm has begun since, and may lower a max
+				until = o.book.Until() + lasts
+				fresh = fresh && until > w.Now
+			}
+			if fresh {
 				if w.Capped, w.Until, err = o.since, until, nil; until-w.Now >= warrantWanted {
 					return
 				}

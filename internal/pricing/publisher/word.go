@@ -117,7 +117,7 @@ func (p *Publisher) vet(d *draft, send func()) {
 			send()
 		} else if b := p.latestBooks(); !caps.KnownTo(b.heard.Closed, b.heard.Overridden, b.heard.Digest) {
 			p.env.After(timing.Beat/5, func() { judge(caps) })
-		} else if !slices.ContainsFunc(d.surges, func(s surge) bool { return s.value > b.For(s.cell).Ceiling }) {
+		} else if !slices.ContainsFunc(d.surges, func(s surge) bool { return s.value > b.At(d.date).For(s.cell).Ceiling }) {
 			send()
 		}
 	}

@@ -66,7 +66,7 @@ func isPlain(m *apiv1.Multiplier) bool {
 	}
 	return needsNoExponent(m.Multiplier) && needsNoExponent(m.Previous) &&
 		needsNoEscape(m.Cell) && needsNoEscape(m.OwnerRegion) && needsNoEscape(m.OwnerNode) && needsNoEscape(m.Cap) && needsNoEscape(m.Product) &&
-		needsNoEscape(m.GetUnconfirmedRegion()) && needsNoEscape(m.Gap.GetRegion())
+		needsNoEscape(m.Label) && needsNoEscape(m.GetPublishedLabel()) && needsNoEscape(m.GetUnconfirmedRegion()) && needsNoEscape(m.Gap.GetRegion())
 }
 
 func allPlain(list []*apiv1.Multiplier, refused []*apiv1.Refused) bool {
@@ -136,6 +136,10 @@ func appendMultiplierJSON(b []byte, m *apiv1.Multiplier) []byte {
 	}
 	if m.UnconfirmedRegion != nil {
 		b = append(append(append(b, `,"unconfirmed_region":"`...), *m.UnconfirmedRegion...), '"')
+	}
+	b = append(append(append(b, `,"label":"`...), m.Label...), '"')
+	if m.PublishedLabel != nil {
+		b = append(append(append(b, `,"published_label":"`...), *m.PublishedLabel...), '"')
 	}
 	return append(b, '}')
 }

@@ -38,7 +38,7 @@ func (c *Checker) checkAsOf(call *record.Call) {
 		return
 	}
 	c.verdict.PastChecked++
-	if got.Cell != read.Cell || valueOf(got) != valueOf(read.Multiplier) {
+	if got.Cell != read.Cell || valueOf(got) != valueOf(read.Multiplier) || got.Label != read.Label && !c.mayRelabel(read.At) {
 		c.blame(call, AsOf, "it gives %+v for the as_of_ms of %+v", got, read.Multiplier)
 	}
 }

@@ -175,6 +175,7 @@ func (c *Checker) checkPublication(call *record.Call, got record.Multiplier) *si
 type value struct {
 	multiplier, previous, demand, supply, publishedMS int64
 	inputs                                            record.Inputs
+	label                                             string
 }
 
 // valueOf leaves out the inputs of a cell that has never published, which are those of the present.
@@ -182,7 +183,7 @@ func valueOf(m record.Multiplier) value {
 	if m.PublishedMS == 0 {
 		m.Demand, m.Supply, m.Inputs = 0, 0, record.Inputs{}
 	}
-	return value{hundredths(m.Multiplier), hundredths(m.Previous), m.Demand, m.Supply, m.PublishedMS, m.Inputs}
+	return value{hundredths(m.Multiplier), hundredths(m.Previous), m.Demand, m.Supply, m.PublishedMS, m.Inputs, publishedLabel(m)}
 }
 
 func (c *Checker) checkOwner(call *record.Call, a, b record.Multiplier) {

@@ -54,7 +54,7 @@ func (c *Checker) heardNeighbours(got record.Multiplier) bool {
 	since := published.Add(-MaxPause)
 	policies := c.steering.allowed(published, func(h *change) bool { return h.ack != nil && h.ack.End < since })
 	return c.timeline.throughout(since, published, connected) &&
-		!slices.ContainsFunc(policies, func(p *policyState) bool { return p.termsOf(got.Cell).smoothing == 0 })
+		!slices.ContainsFunc(policies, func(p *policyState) bool { return p.termsOf(got.Cell)[0].smoothing == 0 })
 }
 
 // neighbours bounds the sum of the own targets around a cell, as an owner could have heard them from from to to.
@@ -79,8 +79,10 @@ func (c *Checker) neighbours(got record.Multiplier, v vantage, from, to record.T
 		}
 		f, own := c.inputs(got, vantageOf(v.by, watermarkMS), from, to), bounds[int64]{ceilingPrice, floorPrice}
 		for _, p := range policies {
-			one := p.termsOf(got.Cell).ownWithin(f)
-			own = bounds[int64]{min(own.least, one.least), max(own.most, one.most)}
+			for _, t := range p.termsOf(got.Cell) {
+				one := t.ownWithin(f)
+				own = bounds[int64]{min(own.least, one.least), max(own.most, one.most)}
+			}
 		}
 		sum = bounds[int64]{sum.least + own.least, sum.most + own.most}
 	}

@@ -17,7 +17,7 @@ const capDelay = 2 * time.Second
 type terms struct {
 	max, step, cushion, deadband, tick, floor int64
 	smoothing                                 int64
-	formula                                   string
+	formula, label                            string
 }
 
 var defaultTerms = terms{max: ceilingPrice, step: maxStep, cushion: cushion, tick: tenth, floor: floorPrice}
@@ -89,11 +89,9 @@ type capState struct {
 
 type policyState struct {
 	change
-	version uint64 // zero until it is acknowledged
-	cells   map[string]terms
+	version uint64                   // zero until it is acknowledged
+	cells   map[string][]*timedTerms // the rules that cover each, in order
 }
-
-func (p *policyState) termsOf(cell string) terms { return cmp.Or(p.cells[cell], defaultTerms) }
 
 // steering is what the operators have done.
 type steering struct {
@@ -155,17 +153,15 @@ func (s *steering) notePolicy(steer *record.Steer) *policyState {
 	if p := s.requests[steer.Policy.RequestID]; p != nil {
 		return p
 	}
-	p := &policyState{cells: map[string]terms{}}
-	for _, r := range slices.Backward(steer.Policy.Rules) {
+	p := &policyState{cells: map[string][]*timedTerms{}}
+	for _, r := range steer.Policy.Rules {
+		t := timedTermsOf(r)
 		for _, area := range r.Areas {
 			for _, cell := range steer.Holds[area] {
-				if !record.Covers(r.Product, cell) {
-					continue
+				if record.Covers(r.Product, cell) {
+					p.cells[cell], s.steered[cell] = append(p.cells[cell], t), true
+					s.noteFine(cell, r.Max, r.Step, r.Tick, r.Min)
 				}
-				p.cells[cell] = terms{cmp.Or(hundredths(r.Max), ceilingPrice), cmp.Or(hundredths(r.Step), maxStep), cmp.Or(r.Cushion, cushion), hundredths(r.Deadband),
-					cmp.Or(hundredths(r.Tick), tenth), max(hundredths(r.Min), floorPrice), hundredths(r.Smoothing), r.Target}
-				s.noteFine(cell, r.Max, r.Step, r.Tick, r.Min)
-				s.steered[cell] = true
 			}
 		}
 	}
@@ -196,7 +192,9 @@ func (c *Checker) moved(cell string, from, to, afterMS, byMS int64) int64 {
 		}
 	}
 	for _, p := range c.steering.allowed(by, binding) {
-		drop(p.termsOf(cell).max)
+		for _, t := range p.termsOf(cell) {
+			drop(t.max)
+		}
 	}
 	c.excuses.Grant("fall_under_caps", start < from)
 	return start - to
@@ -209,9 +207,9 @@ func (s *steering) termsNamed(call *record.Call, got record.Multiplier) (named [
 	}
 	for _, p := range s.policies {
 		if p.version == got.PolicyVersion {
-			return []terms{p.termsOf(got.Cell)}
+			return p.termsFor(got)
 		} else if p.open != [2]bool{} && p.sentBefore(call.End) {
-			named = append(named, p.termsOf(got.Cell))
+			named = append(named, p.termsFor(got)...)
 		}
 	}
 	return named
@@ -239,7 +237,7 @@ func (s *steering) allowed(by record.Time, binding func(*change) bool) (allowed 
 // termsAllowed returns those that a multiplier may go by.
 func (c *Checker) termsAllowed(call *record.Call, got record.Multiplier, binds func(*change, *record.Call, record.Multiplier) bool) (allowed []terms) {
 	for _, p := range c.steering.allowed(call.End, func(h *change) bool { return binds(h, call, got) }) {
-		allowed = append(allowed, p.termsOf(got.Cell))
+		allowed = append(allowed, p.termsOf(got.Cell)...)
 	}
 	return allowed
 }
@@ -262,7 +260,7 @@ func (c *Checker) ceilings(call *record.Call, got record.Multiplier) (lowest int
 
 // checkCeilings holds every multiplier to the caps and the policy that bind it.
 func (c *Checker) checkCeilings(call *record.Call, got record.Multiplier) {
-	if !c.steering.steered[got.Cell] {
+	if c.checkLabel(call, got); !c.steering.steered[got.Cell] {
 		return
 	}
 	if _, k := c.ceilings(call, got); k != nil {
@@ -290,7 +288,7 @@ func (c *Checker) followsTerms(call *record.Call, got record.Multiplier) bool {
 		goal = min(goal, t.max)
 		stepped := min(previous, goal) <= value && value <= max(previous, goal) && distance(value, previous) <= t.step &&
 			(distance(goal, previous) > t.slack(goal) || value <= t.floor && previous < value)
-		return consistent && value <= t.max && (stepped || value == t.max && previous > value)
+		return consistent && t.label == publishedLabel(got) && value <= t.max && (stepped || value == t.max && previous > value)
 	})
 }
 

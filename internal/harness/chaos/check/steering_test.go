@@ -79,7 +79,7 @@ func TestADropMayLackItsNeighboursOnlyBeforeTheyAreHeard(t *testing.T) {
 	s, c := newSteeredStory(), New(func(Violation) {})
 	s.smoothed(1)
 	c.steering.note(s.put)
-	rule := c.steering.policies[0].termsOf(park)
+	rule := c.steering.policies[0].termsOf(park)[0]
 	for _, drop := range []struct {
 		mode    record.Mode
 		afterMS int64

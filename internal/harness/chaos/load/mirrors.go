@@ -95,6 +95,7 @@ func (u mirrorUser) record(part record.Part, do func() ([]*apiv1.Multiplier, err
 	for _, m := range given {
 		price.Answers = append(price.Answers, record.Multiplier{Cell: record.Join(m.Cell, m.Product), Multiplier: m.Multiplier, Previous: m.Previous,
 			Demand: int64(m.Demand), Supply: int64(m.Supply), Epoch: m.Epoch, Version: m.Version, OwnerRegion: m.OwnerRegion, OwnerNode: m.OwnerNode,
-			PublishedMS: m.PublishedMs, WatermarkMS: m.WatermarkMs, Partial: m.Partial, PolicyVersion: m.PolicyVersion, Cap: m.Cap})
+			PublishedMS: m.PublishedMs, WatermarkMS: m.WatermarkMs, Partial: m.Partial, PolicyVersion: m.PolicyVersion, Cap: m.Cap,
+			Label: m.Label, PublishedLabel: m.PublishedLabel})
 	}
 }

@@ -40,6 +40,7 @@ func (l *Load) steer(ctx, working context.Context, region int, random *rand.Rand
 			l.addSignalRule(steer.Policy, steer.Holds)
 			addHundredths(steer.Policy)
 			addFloors(steer.Policy)
+			addExperiments(steer.Policy)
 		case len(known.Caps) > random.IntN(5):
 			steer.Lift = pick(random, known.Caps).ID
 		default:
@@ -131,6 +132,30 @@ func addFloors(policy *record.Policy) {
 			r.Min = min(pick(random, []float64{1.1, 1.25, 2}), cmp.Or(r.Max, 5))
 		}
 	}
+}
+
+// addExperiments gives some rules a label or a switchback, and puts a copy with another max before some for a few seconds.
+// No two policies share a label.
+func addExperiments(policy *record.Policy) {
+	random, rules := rand.New(rand.NewPCG(policy.RequestID, 8)), []record.Rule(nil)
+	for i, r := range policy.Rules {
+		label := fmt.Sprintf("%x.%d", policy.RequestID>>40, i)
+		if random.IntN(6) == 0 {
+			brief, from := r, record.Now().Add(upTo(random, 4*time.Second))
+			brief.Label, brief.Max = label+" for now", max(r.Min, pick(random, []float64{1, 1.4, 3}))
+			brief.FromMS, brief.UntilMS = from.MS(), from.Add(time.Second+upTo(random, 6*time.Second)).MS()
+			rules = append(rules, brief)
+		}
+		switch random.IntN(6) {
+		case 0:
+			r.Label = label
+		case 1:
+			r.Switchback = &record.Switchback{EveryMS: pick(random, []int64{2000, 3100, 5000}), Seed: random.Uint64(),
+				Arms: []record.Arm{{Label: label + " control"}, {Label: label + " gentle", Max: max(r.Min, 1.2)}}}
+		}
+		rules = append(rules, r)
+	}
+	policy.Rules = rules
 }
 
 // drawAreas returns a few, from a whole zone down to one cell, and notes which cells they hold.

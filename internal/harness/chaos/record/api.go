@@ -104,10 +104,12 @@ type Multiplier struct {
 	WatermarkMS int64   `json:"watermark_ms,string"`
 	Partial     bool    `json:"partial"`
 
-	PolicyVersion uint64 `json:"policy_version,string"`
-	Cap           string `json:"cap"`
-	Product       string `json:"product,omitempty"`
-	Inputs        Inputs `json:"inputs,omitzero"`
+	PolicyVersion  uint64  `json:"policy_version,string"`
+	Cap            string  `json:"cap"`
+	Product        string  `json:"product,omitempty"`
+	Inputs         Inputs  `json:"inputs,omitzero"`
+	Label          string  `json:"label,omitempty"`
+	PublishedLabel *string `json:"published_label,omitempty"`
 	// ReaffirmedMS is set in a row of the history that puts an earlier publication back in force.
 	ReaffirmedMS int64 `json:"reaffirmed_ms,string,omitempty"`
 }

@@ -48,6 +48,24 @@ type Rule struct {
 	Target    string  `json:"target,omitempty"` // one of those below
 	Deadband  float64 `json:"deadband,omitempty"`
 	Smoothing float64 `json:"smoothing,omitempty"` // in whole hundredths
+
+	Label      string      `json:"label,omitempty"`
+	FromMS     int64       `json:"from_ms,string,omitempty"`
+	UntilMS    int64       `json:"until_ms,string,omitempty"`
+	Switchback *Switchback `json:"switchback,omitempty"`
+}
+
+// A Switchback's arms differ from their rule only in label and max.
+type Switchback struct {
+	EveryMS int64  `json:"every_ms,string"`
+	Seed    uint64 `json:"seed,string"`
+	Arms    []Arm  `json:"arms"`
+}
+
+// An Arm with no Max has its rule's.
+type Arm struct {
+	Label string  `json:"label"`
+	Max   float64 `json:"max,omitempty"`
 }
 
 // The targets that the checker can work out for itself, in whole numbers.

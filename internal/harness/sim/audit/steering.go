@@ -44,6 +44,11 @@ type Rule struct {
 	Min, Max, Step, Tick rule.Hundredths
 	Cushion              uint32
 	Smoothing            float64
+	Label                string
+
+	From, Until, Every event.Millis
+	Seed               uint64
+	Arms               []Rule // whole, but for their scopes and times
 }
 
 // Policy is one that has been sent.
@@ -104,19 +109,32 @@ func (s *Steering) Saw(got *board.Publication) error {
 			return err
 		}
 	}
+	if err := s.checkLabel(got); err != nil {
+		return err
+	}
 	p := s.policy(got.Policy)
 	if p == nil || got.Published == 0 {
 		return nil
 	}
-	t := p.ruleOf(got.Cell, s.Default)
+	t := p.ruleOf(got.Cell, got.Published, s.Default)
+	for date := got.Published; !t.explains(got) && date >= got.Published-longestPostponement; date -= board.Tick {
+		t = p.ruleOf(got.Cell, date, s.Default)
+	}
+	if !t.explains(got) {
+		return s.unlessLost(p.stored.MayBeLost, fmt.Errorf("wrong terms: %+v doesn't follow from %+v", got.Quote, p.ruleOf(got.Cell, got.Published, s.Default)))
+	}
+	return nil
+}
+
+// longestPostponement is how far past the date that it was made for a log may put a publication.
+const longestPostponement = 4000
+
+func (t Rule) explains(got *board.Publication) bool {
 	ticks := (max(100*(got.Demand+uint64(t.Cushion))/(got.Supply+uint64(t.Cushion)), 100) - 100) / uint64(t.Tick)
 	target := rule.Hundredths(min(max(100+ticks*uint64(t.Tick), uint64(t.Min)), uint64(t.Max)))
 	dropped := got.Value < got.Previous && (got.Cap != 0 || got.Value == t.Max)
 	toward := t.Smoothing != 0 || min(got.Previous, target) <= got.Value && got.Value <= max(got.Previous, target)
-	if got.Value > t.Max || !dropped && (!toward || distance(got.Value, got.Previous) > t.Step) {
-		return s.unlessLost(p.stored.MayBeLost, fmt.Errorf("wrong terms: %+v doesn't follow from %+v", got.Quote, t))
-	}
-	return nil
+	return got.Label == t.Label && got.Value <= t.Max && (dropped || toward && distance(got.Value, got.Previous) <= t.Step)
 }
 
 // policy returns the one of a version, or nil if none has been acknowledged under it. Version 0 has no rules.
@@ -130,9 +148,9 @@ func (s *Steering) policy(version uint64) *Policy {
 	return nil
 }
 
-func (p *Policy) ruleOf(cell event.Cell, otherwise Rule) Rule {
-	if i := slices.IndexFunc(p.Rules, func(t Rule) bool { return t.covers(cell) }); i >= 0 {
-		return p.Rules[i]
+func (p *Policy) ruleOf(cell event.Cell, at event.Millis, otherwise Rule) Rule {
+	if i := slices.IndexFunc(p.Rules, func(t Rule) bool { return t.covers(cell) && t.From <= at && (t.Until == 0 || at < t.Until) }); i >= 0 {
+		return p.Rules[i].armAt(at)
 	}
 	return otherwise
 }
@@ -146,7 +164,17 @@ func (s *Steering) lowestCeiling(cell event.Cell, floor rule.Hundredths) rule.Hu
 		}
 	}
 	for _, p := range s.policies {
-		ceilings = append(ceilings, p.ruleOf(cell, s.Default).Max)
+		for _, t := range p.Rules {
+			if !t.covers(cell) {
+				continue
+			}
+			for _, arm := range append([]Rule{t}, t.Arms...) {
+				ceilings = append(ceilings, arm.Max)
+			}
+			if t.From == 0 && t.Until == 0 {
+				break
+			}
+		}
 	}
 	return slices.Min(slices.DeleteFunc(ceilings, func(c rule.Hundredths) bool { return c < floor }))
 }

@@ -49,7 +49,9 @@ type Step struct {
 	// See board.Step.Whole.
 	Whole bool `protobuf:"varint,12,opt,name=whole,proto3" json:"whole,omitempty"`
 	// From cluster version 6, set if a receipt has over 240 bytes. See board.Step.MayHaveBeenPassedOver.
-	LongReceipts  bool `protobuf:"varint,13,opt,name=long_receipts,json=longReceipts,proto3" json:"long_receipts,omitempty"`
+	LongReceipts bool `protobuf:"varint,13,opt,name=long_receipts,json=longReceipts,proto3" json:"long_receipts,omitempty"`
+	// From cluster version 6: see board.Following.
+	Follows       *Following `protobuf:"bytes,14,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,65 @@ func (x *Step) GetLongReceipts() bool {
 	return false
 }
 
+func (x *Step) GetFollows() *Following {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+type Following struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PolicyVersion uint64                 `protobuf:"varint,1,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	Zones         *leasepb.Zones         `protobuf:"bytes,2,opt,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Following) Reset() {
+	*x = Following{}
+	mi := &file_twinsurge_board_board_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Following) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Following) ProtoMessage() {}
+
+func (x *Following) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsurge_board_board_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Following.ProtoReflect.Descriptor instead.
+func (*Following) Descriptor() ([]byte, []int) {
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Following) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
+}
+
+func (x *Following) GetZones() *leasepb.Zones {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 // Quotes that have these fields in common.
 type Quotes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,14 +249,16 @@ type Quotes struct {
 	Shift uint32 `protobuf:"varint,6,opt,name=shift,proto3" json:"shift,omitempty"`
 	Rows  []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Each row ends with a receipt.
-	Receipts      bool `protobuf:"varint,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts bool `protobuf:"varint,8,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// From cluster version 6.
+	Label         string `protobuf:"bytes,9,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quotes) Reset() {
 	*x = Quotes{}
-	mi := &file_twinsurge_board_board_proto_msgTypes[1]
+	mi := &file_twinsurge_board_board_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +270,7 @@ func (x *Quotes) String() string {
 func (*Quotes) ProtoMessage() {}
 
 func (x *Quotes) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_board_board_proto_msgTypes[1]
+	mi := &file_twinsurge_board_board_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +283,7 @@ func (x *Quotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quotes.ProtoReflect.Descriptor instead.
 func (*Quotes) Descriptor() ([]byte, []int) {
-	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{1}
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Quotes) GetZoneTerm() uint32 {
@@ -279,6 +342,13 @@ func (x *Quotes) GetReceipts() bool {
 	return false
 }
 
+func (x *Quotes) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
 // Board is a range's prices in a checkpoint.
 type Board struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -293,14 +363,16 @@ type Board struct {
 	// How many rows quotes has, so that a load allocates once. From cluster version 4.
 	QuoteCount uint32 `protobuf:"varint,8,opt,name=quote_count,json=quoteCount,proto3" json:"quote_count,omitempty"`
 	// See board.Board.quotesTerm. From cluster version 5.
-	Spared        *leasepb.Zones `protobuf:"bytes,9,opt,name=spared,proto3" json:"spared,omitempty"`
+	Spared *leasepb.Zones `protobuf:"bytes,9,opt,name=spared,proto3" json:"spared,omitempty"`
+	// See board.Board.Labelled. From cluster version 6.
+	Labelled      bool `protobuf:"varint,10,opt,name=labelled,proto3" json:"labelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Board) Reset() {
 	*x = Board{}
-	mi := &file_twinsurge_board_board_proto_msgTypes[2]
+	mi := &file_twinsurge_board_board_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +384,7 @@ func (x *Board) String() string {
 func (*Board) ProtoMessage() {}
 
 func (x *Board) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_board_board_proto_msgTypes[2]
+	mi := &file_twinsurge_board_board_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +397,7 @@ func (x *Board) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board.ProtoReflect.Descriptor instead.
 func (*Board) Descriptor() ([]byte, []int) {
-	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{2}
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Board) GetZones() *leasepb.Zones {
@@ -384,6 +456,13 @@ func (x *Board) GetSpared() *leasepb.Zones {
 	return nil
 }
 
+func (x *Board) GetLabelled() bool {
+	if x != nil {
+		return x.Labelled
+	}
+	return false
+}
+
 // The own targets that a region has announced for a range's cells, and for their neighbours.
 type Rings struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +482,7 @@ type Rings struct {
 
 func (x *Rings) Reset() {
 	*x = Rings{}
-	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	mi := &file_twinsurge_board_board_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +494,7 @@ func (x *Rings) String() string {
 func (*Rings) ProtoMessage() {}
 
 func (x *Rings) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_board_board_proto_msgTypes[3]
+	mi := &file_twinsurge_board_board_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +507,7 @@ func (x *Rings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rings.ProtoReflect.Descriptor instead.
 func (*Rings) Descriptor() ([]byte, []int) {
-	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{3}
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rings) GetRegion() uint32 {
@@ -478,15 +557,17 @@ type Board_Last struct {
 	CommitMs int64                  `protobuf:"varint,1,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// See board.Board.Kept.
-	KeptMs        []int64 `protobuf:"varint,3,rep,packed,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
-	Node          string  `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	KeptMs []int64 `protobuf:"varint,3,rep,packed,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
+	Node   string  `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	// See board.Board.Followed. From cluster version 6.
+	Followed      uint64 `protobuf:"varint,5,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Board_Last) Reset() {
 	*x = Board_Last{}
-	mi := &file_twinsurge_board_board_proto_msgTypes[4]
+	mi := &file_twinsurge_board_board_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +579,7 @@ func (x *Board_Last) String() string {
 func (*Board_Last) ProtoMessage() {}
 
 func (x *Board_Last) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsurge_board_board_proto_msgTypes[4]
+	mi := &file_twinsurge_board_board_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +592,7 @@ func (x *Board_Last) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Board_Last.ProtoReflect.Descriptor instead.
 func (*Board_Last) Descriptor() ([]byte, []int) {
-	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{2, 0}
+	return file_twinsurge_board_board_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Board_Last) GetCommitMs() int64 {
@@ -542,11 +623,18 @@ func (x *Board_Last) GetNode() string {
 	return ""
 }
 
+func (x *Board_Last) GetFollowed() uint64 {
+	if x != nil {
+		return x.Followed
+	}
+	return 0
+}
+
 var File_twinsurge_board_board_proto protoreflect.FileDescriptor
 
 const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\x93\x04\n" +
+	"\x1btwinsurge/board/board.proto\x12\x0ftwinsurge.board\x1a\x1btwinsurge/lease/lease.proto\"\xc9\x04\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fwatermark_ms\x18\x02 \x01(\x03R\vwatermarkMs\x125\n" +
@@ -563,7 +651,11 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"reaffirmed\x12$\n" +
 	"\x0edated_after_ms\x18\v \x01(\x03R\fdatedAfterMs\x12\x14\n" +
 	"\x05whole\x18\f \x01(\bR\x05whole\x12#\n" +
-	"\rlong_receipts\x18\r \x01(\bR\flongReceipts\"\xf1\x01\n" +
+	"\rlong_receipts\x18\r \x01(\bR\flongReceipts\x124\n" +
+	"\afollows\x18\x0e \x01(\v2\x1a.twinsurge.board.FollowingR\afollows\"`\n" +
+	"\tFollowing\x12%\n" +
+	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12,\n" +
+	"\x05zones\x18\x02 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\"\x87\x02\n" +
 	"\x06Quotes\x12\x1b\n" +
 	"\tzone_term\x18\x01 \x01(\rR\bzoneTerm\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12\x10\n" +
@@ -573,7 +665,8 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\x12first_published_ms\x18\x05 \x01(\x03R\x10firstPublishedMs\x12\x14\n" +
 	"\x05shift\x18\x06 \x01(\rR\x05shift\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1a\n" +
-	"\breceipts\x18\b \x01(\bR\breceipts\"\xd8\x03\n" +
+	"\breceipts\x18\b \x01(\bR\breceipts\x12\x14\n" +
+	"\x05label\x18\t \x01(\tR\x05label\"\x91\x04\n" +
 	"\x05Board\x12,\n" +
 	"\x05zones\x18\x01 \x01(\v2\x16.twinsurge.lease.ZonesR\x05zones\x12/\n" +
 	"\x04last\x18\x02 \x03(\v2\x1b.twinsurge.board.Board.LastR\x04last\x12#\n" +
@@ -583,12 +676,15 @@ const file_twinsurge_board_board_proto_rawDesc = "" +
 	"\toverruled\x18\a \x03(\v2\x17.twinsurge.board.QuotesR\toverruled\x12\x1f\n" +
 	"\vquote_count\x18\b \x01(\rR\n" +
 	"quoteCount\x12.\n" +
-	"\x06spared\x18\t \x01(\v2\x16.twinsurge.lease.ZonesR\x06spared\x1ad\n" +
+	"\x06spared\x18\t \x01(\v2\x16.twinsurge.lease.ZonesR\x06spared\x12\x1a\n" +
+	"\blabelled\x18\n" +
+	" \x01(\bR\blabelled\x1a\x80\x01\n" +
 	"\x04Last\x12\x1b\n" +
 	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
 	"\akept_ms\x18\x03 \x03(\x03R\x06keptMs\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\"\xd1\x01\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12\x1a\n" +
+	"\bfollowed\x18\x05 \x01(\x04R\bfollowed\"\xd1\x01\n" +
 	"\x05Rings\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1a\n" +
@@ -609,34 +705,37 @@ func file_twinsurge_board_board_proto_rawDescGZIP() []byte {
 	return file_twinsurge_board_board_proto_rawDescData
 }
 
-var file_twinsurge_board_board_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_twinsurge_board_board_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinsurge_board_board_proto_goTypes = []any{
 	(*Step)(nil),          // 0: twinsurge.board.Step
-	(*Quotes)(nil),        // 1: twinsurge.board.Quotes
-	(*Board)(nil),         // 2: twinsurge.board.Board
-	(*Rings)(nil),         // 3: twinsurge.board.Rings
-	(*Board_Last)(nil),    // 4: twinsurge.board.Board.Last
-	(*leasepb.Zones)(nil), // 5: twinsurge.lease.Zones
+	(*Following)(nil),     // 1: twinsurge.board.Following
+	(*Quotes)(nil),        // 2: twinsurge.board.Quotes
+	(*Board)(nil),         // 3: twinsurge.board.Board
+	(*Rings)(nil),         // 4: twinsurge.board.Rings
+	(*Board_Last)(nil),    // 5: twinsurge.board.Board.Last
+	(*leasepb.Zones)(nil), // 6: twinsurge.lease.Zones
 }
 var file_twinsurge_board_board_proto_depIdxs = []int32{
-	1,  // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
-	5,  // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
-	1,  // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
-	1,  // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
-	1,  // 4: twinsurge.board.Step.reaffirmed:type_name -> twinsurge.board.Quotes
-	5,  // 5: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
-	4,  // 6: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
-	1,  // 7: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
-	3,  // 8: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
-	1,  // 9: twinsurge.board.Board.overruled:type_name -> twinsurge.board.Quotes
-	5,  // 10: twinsurge.board.Board.spared:type_name -> twinsurge.lease.Zones
-	3,  // 11: twinsurge.board.Rings.former:type_name -> twinsurge.board.Rings
-	3,  // 12: twinsurge.board.Rings.borrowed:type_name -> twinsurge.board.Rings
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: twinsurge.board.Step.published:type_name -> twinsurge.board.Quotes
+	6,  // 1: twinsurge.board.Step.claim:type_name -> twinsurge.lease.Zones
+	2,  // 2: twinsurge.board.Step.restated:type_name -> twinsurge.board.Quotes
+	2,  // 3: twinsurge.board.Step.carried:type_name -> twinsurge.board.Quotes
+	2,  // 4: twinsurge.board.Step.reaffirmed:type_name -> twinsurge.board.Quotes
+	1,  // 5: twinsurge.board.Step.follows:type_name -> twinsurge.board.Following
+	6,  // 6: twinsurge.board.Following.zones:type_name -> twinsurge.lease.Zones
+	6,  // 7: twinsurge.board.Board.zones:type_name -> twinsurge.lease.Zones
+	5,  // 8: twinsurge.board.Board.last:type_name -> twinsurge.board.Board.Last
+	2,  // 9: twinsurge.board.Board.quotes:type_name -> twinsurge.board.Quotes
+	4,  // 10: twinsurge.board.Board.rings:type_name -> twinsurge.board.Rings
+	2,  // 11: twinsurge.board.Board.overruled:type_name -> twinsurge.board.Quotes
+	6,  // 12: twinsurge.board.Board.spared:type_name -> twinsurge.lease.Zones
+	4,  // 13: twinsurge.board.Rings.former:type_name -> twinsurge.board.Rings
+	4,  // 14: twinsurge.board.Rings.borrowed:type_name -> twinsurge.board.Rings
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsurge_board_board_proto_init() }
@@ -650,7 +749,7 @@ func file_twinsurge_board_board_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsurge_board_board_proto_rawDesc), len(file_twinsurge_board_board_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

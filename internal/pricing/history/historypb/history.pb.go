@@ -81,7 +81,10 @@ type Index struct {
 	// The places of the origins whose records are reaffirmed. From cluster version 3.
 	Reaffirmed []uint32 `protobuf:"varint,6,rep,packed,name=reaffirmed,proto3" json:"reaffirmed,omitempty"`
 	// Whether the blocks are compressed columns. From cluster version 4.
-	Columnar      bool `protobuf:"varint,7,opt,name=columnar,proto3" json:"columnar,omitempty"`
+	Columnar bool `protobuf:"varint,7,opt,name=columnar,proto3" json:"columnar,omitempty"`
+	// From cluster version 6, if any origin has a label: the labels, and each origin's place among them.
+	Labels        []string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty"`
+	OriginLabels  []uint32 `protobuf:"varint,9,rep,packed,name=origin_labels,json=originLabels,proto3" json:"origin_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,13 +168,27 @@ func (x *Index) GetColumnar() bool {
 	return false
 }
 
+func (x *Index) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Index) GetOriginLabels() []uint32 {
+	if x != nil {
+		return x.OriginLabels
+	}
+	return nil
+}
+
 var File_twinsurge_history_history_proto protoreflect.FileDescriptor
 
 const file_twinsurge_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1ftwinsurge/history/history.proto\x12\x11twinsurge.history\x1a\x1btwinsurge/lease/lease.proto\"4\n" +
 	"\x05Steps\x12+\n" +
-	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xbe\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x15.twinsurge.lease.StepR\x05steps\"\xfb\x01\n" +
 	"\x05Index\x12\x18\n" +
 	"\aorigins\x18\x01 \x01(\fR\aorigins\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1f\n" +
@@ -182,7 +199,9 @@ const file_twinsurge_history_history_proto_rawDesc = "" +
 	"\n" +
 	"reaffirmed\x18\x06 \x03(\rR\n" +
 	"reaffirmed\x12\x1a\n" +
-	"\bcolumnar\x18\a \x01(\bR\bcolumnarBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
+	"\bcolumnar\x18\a \x01(\bR\bcolumnar\x12\x16\n" +
+	"\x06labels\x18\b \x03(\tR\x06labels\x12#\n" +
+	"\rorigin_labels\x18\t \x03(\rR\foriginLabelsBCZAgithub.com/twinsurge/twinsurge/internal/pricing/history/historypbb\x06proto3"
 
 var (
 	file_twinsurge_history_history_proto_rawDescOnce sync.Once
