@@ -191,13 +191,22 @@ func (c *cluster) deliverTo(url string, b batch) (sent ack, err error) {
 	return sent, err
 }
 
+// asGRPCLibrary has its connections served by grpc-go, as a generated stub's are.
+type asGRPCLibrary struct{ http.RoundTripper }
+
+func (l asGRPCLibrary) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set("User-Agent", "grpc-go/1.0")
+	return l.RoundTripper.RoundTrip(r)
+}
+
 func edgeServesGRPC(t *testing.T, edge string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	h2c := new(http.Protocols)
 	h2c.SetUnencryptedHTTP2(true)
-	client := &http.Client{Transport: &http.Transport{Protocols: h2c}}
-	defer client.CloseIdleConnections()
+	transport := &http.Transport{Protocols: h2c}
+	defer transport.CloseIdleConnections()
+	client := &http.Client{Transport: asGRPCLibrary{transport}}
 	surge := apiv1connect.NewSurgeClient(client, edge, connect.WithGRPC())
 
 	cell, err := surge.GetCell(ctx, connect.NewRequest(&apiv1.GetCellRequest{Cell: cells[2]}))

@@ -42,7 +42,7 @@ func TestAWatchBehindNginxOutlastsSilenceAndIsNotBuffered(t *testing.T) {
 	defer overREST.Body.Close()
 	h2c := &http.Transport{Protocols: new(http.Protocols)}
 	h2c.Protocols.SetUnencryptedHTTP2(true)
-	overGRPC, err := apiv1connect.NewSurgeClient(&http.Client{Transport: h2c}, "http://"+grpc, connect.WithGRPC()).
+	overGRPC, err := apiv1connect.NewSurgeClient(&http.Client{Transport: asGRPCLibrary{h2c}}, "http://"+grpc, connect.WithGRPC()).
 		WatchMultipliers(c.patiently(), connect.NewRequest(&apiv1.WatchMultipliersRequest{}))
 	must(t, err)
 	defer overGRPC.Close()

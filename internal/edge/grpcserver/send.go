@@ -45,6 +45,18 @@ func (u *unsentBytes) add(c *call, bytes int) {
 	}
 }
 
+// tryAdd is add, unless the call would then have to wait.
+func (u *unsentBytes) tryAdd(c *call, bytes int) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if c.unsent.forgotten || c.unsent.bytes+bytes > maxUnsentOfCall || u.bytes+bytes > maxUnsentOfConn {
+		return false
+	}
+	u.bytes += bytes
+	c.unsent.bytes += bytes
+	return true
+}
+
 func (u *unsentBytes) hasRoom(c *call) bool {
 	return c.unsent.bytes == 0 || !c.unsent.strict && c.unsent.bytes <= maxUnsentOfCall && u.bytes <= maxUnsentOfConn
 }
@@ -81,6 +93,24 @@ func (c *call) send(message *[]byte) error {
 		return err
 	}
 	return c.awaitRoom(false)
+}
+
+// TrySend sends the small message that encode appends, of at most so many bytes, if grpc-go carries the request with this context
+// and has room. It never waits. Call it only between whole messages of the answer, and not at the same time as a write.
+func TrySend(ctx context.Context, most int, encode func([]byte) ([]byte, error)) bool {
+	c, ok := ctx.Value(callKey{}).(*call)
+	if !ok || !c.begun || most > leastBuffer || !c.conn.unsent.tryAdd(c, leastBuffer) {
+		return false
+	}
+	message := newBuffer(most)
+	encoded, err := encode(*message)
+	if err != nil || len(encoded) > most {
+		(*sentBuffers)(c).Put(message)
+		return false
+	}
+	*message = encoded
+	c.stream.SendMsg(mem.NewBuffer(message, (*sentBuffers)(c))) // a failure ends the call
+	return true
 }
 
 // keepsMuch reports whether a call that ended now would leave more in memory than its messages, until the client took those.

@@ -71,7 +71,7 @@ func headerLines(h http.Header) []byte {
 // Gather answers a plain client's single read in the next batch, if it has company. Otherwise, or if the batch can't, it calls usual.
 func Gather[Res any](ctx context.Context, read Single, usual func() (*Res, error)) (*Res, error) {
 	v := VisitIn(ctx)
-	if v == nil || v.Routed || v.port.Singles == nil {
+	if v == nil || v.Routed || v.declined || v.port.Singles == nil {
 		return usual()
 	}
 	s := v.port.singles
@@ -182,10 +182,15 @@ func (s *singles) mayRead(c *batchCaller) bool {
 	return err == nil
 }
 
+// isOpen reports whether the doors would let a read in.
+func (s *singles) isOpen() bool {
+	return s.port.Placed() == nil && (s.port.Starting == nil || !s.port.Starting())
+}
+
 // Serve implements fastpath.Batcher. It stands in for the doors of GetCell and GetMultiplier.
 func (s *singles) Serve(reads []*fastpath.Read) {
 	p, start := s.port, time.Now()
-	open := p.Placed() == nil && (p.Starting == nil || !p.Starting())
+	open := s.isOpen()
 	batch := make([]Single, 0, len(reads))
 	var held map[admission.Client][]Single // until they are admitted
 	for _, r := range reads {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -21,6 +23,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/express"
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
+	"github.com/twinsurge/twinsurge/internal/platform/stack"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
@@ -44,6 +47,7 @@ var (
 type streamed struct {
 	serve       framedHandler
 	answerField protowire.Number
+	single      *singleMethod // or nil
 }
 
 // ServeStream mounts a method whose messages each wrap a request of a unary method that is
@@ -52,12 +56,13 @@ func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.S
 	carried := map[protowire.Number]streamed{}
 	for unary, serve := range p.framed {
 		if in := fieldOfType(method.Input(), unary.Input()); in != nil {
-			carried[in.Number()] = streamed{serve: serve, answerField: fieldOfType(method.Output(), unary.Output()).Number()}
+			carried[in.Number()] = streamed{serve, fieldOfType(method.Output(), unary.Output()).Number(), p.singleMethodOf(unary)}
 		}
 	}
 	handler := connect.NewBidiStreamHandler(Procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
 		s := &stream{visit: VisitOf(ctx), bidi: bidi, carried: carried,
 			slots: make(chan struct{}, maxStreamCalls), sending: make(chan struct{}, 1), next: make(chan *streamCall)}
+		s.caller = batchCaller{s.visit.address, s.visit.authorization, s.visit.Grant, s.visit.Client}
 		if refused := s.visit.refuse(s.run()); refused != nil {
 			return ConnectError(refused)
 		}
@@ -84,7 +89,13 @@ type envelope struct {
 	id      uint64
 	field   protowire.Number // zero unless there is exactly one besides the id
 	request []byte
+	pooled  *[]byte // which holds the request, unless that is small
 }
+
+// requestBuffers keep a stream of sends from being most of a node's garbage. A request takes over half of its buffer.
+var requestBuffers, _ = mem.NewBinaryTieredBufferPool(12, 13, 14, 15, 16, 17, 18)
+
+const leastPooled, mostPooled = 2<<10 + 1, 256 << 10
 
 // open keeps no part of data.
 func (e *envelope) open(data []byte) {
@@ -107,8 +118,14 @@ func (e *envelope) open(data []byte) {
 		}
 		data = data[size:]
 	}
-	if e.request = bytes.Clone(e.request); fields != 1 {
+	if fields != 1 {
 		e.field = 0
+	}
+	if size := len(e.request); size < leastPooled || size > mostPooled {
+		e.request = bytes.Clone(e.request)
+	} else {
+		e.pooled = requestBuffers.Get(size)
+		e.request = append((*e.pooled)[:0], e.request...)
 	}
 }
 
@@ -120,7 +137,13 @@ type encoded struct {
 }
 
 func (e *encoded) appendTo(dst []byte) ([]byte, error) {
-	size := express.AnswerSize(e.answer)
+	return e.appendSized(dst, express.AnswerSize(e.answer))
+}
+
+// maxWrappingBytes is what the id, two tags and a length can add to an answer.
+const maxWrappingBytes = 2 + 2*binary.MaxVarintLen64
+
+func (e *encoded) appendSized(dst []byte, size int) ([]byte, error) {
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, idField, protowire.VarintType), e.id)
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, e.field, protowire.BytesType), uint64(size))
 	return express.AppendAnswer(dst, e.answer, size)
@@ -128,7 +151,8 @@ func (e *encoded) appendTo(dst []byte) ([]byte, error) {
 
 // stream serves one client's stream of calls.
 type stream struct {
-	visit   *Visit // only for the goroutine that receives
+	visit   *Visit      // only for the goroutine that receives
+	caller  batchCaller // the same
 	bidi    *connect.BidiStream[envelope, encoded]
 	carried map[protowire.Number]streamed
 
@@ -188,9 +212,12 @@ func (s *stream) receive() error {
 			return err
 		}
 		s.received.Add(1)
-		call := &streamCall{stream: s, id: in.id, method: method, held: len(in.request) + BytesPerVisit/2}
+		call := &streamCall{stream: s, envelope: in, method: method, held: len(in.request) + BytesPerVisit/2}
 		call.Reset(in.request)
 		s.visit.nextMessage(call.held)
+		if s.joinsBatch(call) {
+			continue
+		}
 		select {
 		case s.next <- call:
 		default:
@@ -200,6 +227,7 @@ func (s *stream) receive() error {
 }
 
 func (s *stream) work(call *streamCall) {
+	stack.Grow()
 	from := s.visit // of which only what never changes is used
 	for call != nil {
 		call.method.serve(from.Context, call, from.address, from.authorization, call.Size())
@@ -257,16 +285,20 @@ func (s *stream) watch(control *http.ResponseController, over <-chan struct{}, c
 // streamCall is one request of a stream. Reading it gives its body.
 type streamCall struct {
 	bytes.Reader
-	stream     *stream
-	id         uint64
+	stream *stream
+	*envelope
 	method     streamed
 	held       int
 	handedOver bool // to refuseSoon
+	declined   bool // by a batch of single reads
 }
 
 func (c *streamCall) end() {
 	from := c.stream.visit
 	from.port.Admission.Memory.Give(from.Client, c.held)
+	if c.pooled != nil {
+		requestBuffers.Put(c.pooled)
+	}
 	<-c.stream.slots
 }
 
