@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/event"
@@ -20,6 +21,9 @@ type deferred struct {
 	mu     sync.Mutex
 	pieces []piece
 	weight int
+	why    error // the last refusal
+
+	blocked atomic.Int32 // batches that wait for room in the buffer
 }
 
 // refusedCells returns the new cells that a refusal lists, if it is of that kind.
@@ -65,7 +69,7 @@ func (c *Client) deferNewCells(pieces []piece, err error) bool {
 		run.expect([]piece{run}, nil)
 	}
 	c.enqueueAll(known)
-	c.sendLater(refused)
+	c.sendLater(refused, err)
 	c.settle(pieces, make([]Ack, len(pieces)), nil)
 	return true
 }
@@ -87,7 +91,7 @@ func (p piece) splitBy(cells map[Cell]bool) (runs []piece) {
 }
 
 // sendLater queues pieces again after a second, and later still if those that wait fill several requests.
-func (c *Client) sendLater(pieces []piece) {
+func (c *Client) sendLater(pieces []piece, why error) {
 	d := &c.deferred
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -97,14 +101,30 @@ func (c *Client) sendLater(pieces []piece) {
 		go func() {
 			c.sleep(c.life, pause) // once the Client is closed, sending settles them
 			d.mu.Lock()
-			due := d.pieces
+			due, why := d.pieces, d.why
 			d.pieces = nil
 			d.mu.Unlock()
-			c.enqueueAll(due)
+			c.resendOrFail(due, why)
 		}()
 	}
-	d.pieces = append(d.pieces, pieces...)
+	d.pieces, d.why = append(d.pieces, pieces...), why
 	for _, p := range pieces {
 		d.weight += p.weight()
+	}
+}
+
+// resendOrFail fails the deferred pieces if they hold over half of the buffer and keep another batch out of it.
+// Nothing else can make room, and the events for known cells would otherwise wait until they too were refused, for their age.
+func (c *Client) resendOrFail(pieces []piece, why error) {
+	var held int64
+	for _, p := range pieces {
+		held += p.size()
+	}
+	if c.deferred.blocked.Load() == 0 || held <= int64(c.cfg.MaxBufferedEvents/2) {
+		c.enqueueAll(pieces)
+		return
+	}
+	for _, p := range pieces {
+		p.settle(Ack{}, why)
 	}
 }

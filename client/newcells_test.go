@@ -49,3 +49,26 @@ func TestEventsForARefusedCellHoldUpNoOthers(t *testing.T) {
 		}
 	})
 }
+
+// REC-28
+func TestABufferOfEventsForARefusedCellHoldsUpNoOthers(t *testing.T) {
+	const buffer, usual, refused = 1000, 0x892a100d2c3ffff, 0x892a100d67bffff
+	ctx, f, c := dial(t, client.Config{MaxBufferedEvents: buffer})
+	f.newCell.Store(refused)
+	outcomes := map[string]chan error{"a": make(chan error, 1), "b": make(chan error, 1)}
+	send := func(ctx context.Context, source string, cell client.Cell, n int) error {
+		e := client.Event{Time: client.Millis(time.Now().UnixMilli()), Cell: cell, Kind: event.RideRequest, Actor: 1}
+		return c.SendAsync(ctx, client.Batch{Source: source, Events: slices.Repeat([]client.Event{e}, n)}, func(_ client.Ack, err error) { outcomes[source] <- err })
+	}
+	if err := send(ctx, "a", refused, buffer); err != nil {
+		t.Fatal(err)
+	}
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if err := send(soon, "b", usual, 1); err != nil {
+		t.Fatalf("an event for a known cell is not taken: %v", err)
+	}
+	if refusal, other := <-outcomes["a"], <-outcomes["b"]; client.ReasonOf(refusal) != client.Overloaded || other != nil {
+		t.Errorf("the refused events ended with %v, and the other with %v", refusal, other)
+	}
+}

@@ -146,6 +146,8 @@ func (c *Client) reserve(ctx context.Context, events int64) error {
 	if c.room.TryAcquire(events) {
 		return nil
 	}
+	c.deferred.blocked.Add(1)
+	defer c.deferred.blocked.Add(-1)
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	if began := time.Now(); c.room.Acquire(ctx, events) != nil {

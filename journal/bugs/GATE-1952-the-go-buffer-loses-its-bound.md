@@ -6,6 +6,6 @@
 
 **Cause.** Abandoned pieces stayed counted as refused, so every later batch went past the buffer. Such a batch also stayed queued after its context had ended.
 
-**Cost.** The rest of REC-28 is open again.
+**Cost.** The rest of REC-28 was open again, until it was fixed in another way.
 
 **Test.** None of its own: the way past the buffer is gone.

@@ -1,8 +1,12 @@
 # REC-28: A sender that has used up its share of cells loses all its intake
 
-**Open.** Found by [a run on separate machines](../runs/separate-machines.md), in which such a sender's intake fell to nothing.
+**Fixed.** Found by [a run on separate machines](../runs/separate-machines.md), in which such a sender's intake fell to nothing.
 
 **Cause.** Probably its refused batches filled the Go client's windows. Since bbe7a792 the client sets aside only the events for refused cells. But those still count toward `MaxBufferedEvents`, so once they fill it, no other event is taken.
+
+**Fix.** Once such events hold over half of the buffer, and another batch is waiting for room, their batches fail with the cluster's refusal. The buffer keeps its bound, and nothing is dropped in silence.
+
+**Cost.** Those batches might have been stored later. The batch that waits is held until their next resend, which is a second or a few away.
 
 **Test.** `TestABufferOfEventsForARefusedCellHoldsUpNoOthers` in client.
 

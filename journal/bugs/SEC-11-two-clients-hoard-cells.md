@@ -27,6 +27,8 @@ The twin is told of the largest by either measure.
 
 **Cost.** About 25 KB of each log in that time. A keeper can hold an honest maker's cells against it, which nothing can tell from the two working together. The maker is then refused new cells once those that it has made are two thirds of the room.
 Before, it was refused when they were all of it, along with everyone else.
-`TestAMakerIsNotRefusedForCellsThatOnlyAnotherKeeps` is marked with that. No further fix has been tried: moving the charge to the keeper is what let the two hoard.
+
+**Second fix.** A cell that only others keep now counts at half against its maker. So a maker is refused only once its cells are four fifths of the room, which is the most that any one client can hold.
+That bound stays: moving the whole charge to the keeper is what let the two hoard. See `TestAMakerIsNotRefusedForCellsThatOnlyAnotherKeeps`.
 
 **Tests.** `TestOneClientKeepsNoMoreThanItsShareOfAnothersCellsAlive` and `TestCellsStayWithTheirMakerThroughChangesOfLeader` in internal/log/shard.

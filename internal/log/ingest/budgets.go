@@ -34,6 +34,7 @@ import (
 type accountant struct {
 	*ledger.View
 	config   Config
+	began    time.Duration    // the leader's term, by its uptime
 	messages []ledger.Message // for Stage.effects
 
 	cells, windows budget.Room // at the node that has least, less what is kept for the twin
@@ -76,7 +77,7 @@ func newCharges(since time.Duration) charges {
 }
 
 func newAccountant(view *ledger.View, config Config) accountant {
-	a := accountant{View: view, config: config, cells: budget.Unlimited, windows: budget.Unlimited, allWindows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
+	a := accountant{View: view, config: config, began: view.Uptime(), cells: budget.Unlimited, windows: budget.Unlimited, allWindows: budget.Unlimited, checkpoints: budget.Unlimited, recent: newCharges(0),
 		sinceMeasure: map[admission.Client]int64{}, found: map[admission.Client]budget.Findings{}, siblings: map[event.Shard]sibling{}}
 	a.escrows.cells.Level = view.Applied.LevelUse().GetCells()
 	a.escrows.windows.Level = view.Applied.LevelUse().GetWindowBytes()
@@ -156,12 +157,16 @@ type quota struct {
 	cuts    int   // spans that were made for that
 	// unchecked is the part of used.cells that is of ranges whose sets are missing.
 	unchecked int64
+	// unlisted are the cells that have been charged, and that their ranges' sets couldn't take.
+	unlisted map[event.Cell]bool
+	// newLeader says that a missing set may be on its way.
+	newLeader bool
 
 	refusedCells []event.Cell // those that refused lists
 }
 
 func (a *accountant) openQuota(client admission.Client) quota {
-	t := quota{client: client}
+	t := quota{client: client, newLeader: a.Uptime()-a.began < timing.Stuck}
 	rooms := a.rooms()
 	rooms[budget.Windows].Free = max(a.windows.Free, a.allWindows.Overdraft())
 	left := func(store budget.Store) int64 {

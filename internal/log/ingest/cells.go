@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -107,10 +108,10 @@ func (k *knownCells) locate(e *event.Event) (*rangeCells, event.Cell) {
 }
 
 // admit reports whether an event for a cell may be stored, and charges the quota for a new cell. While the
-// range's set is missing or full, each event that it doesn't know is taken for a new cell.
+// range's set is missing or full, each cell that it doesn't have is taken for a new one, once in each request.
 func (k *knownCells) admit(t *quota, e *event.Event) bool {
 	r, cell := k.locate(e)
-	if r.Has(cell) {
+	if r.Has(cell) || t.unlisted[cell] {
 		return true
 	}
 	if t.used.cells >= t.limit[budget.Cells] {
@@ -129,9 +130,17 @@ func (k *knownCells) admit(t *quota, e *event.Event) bool {
 		if r.room == 0 {
 			r.due = 0
 		}
+	} else {
+		if t.unlisted == nil {
+			t.unlisted = map[event.Cell]bool{}
+		}
+		t.unlisted[cell] = true
 	}
 	return true
 }
+
+// errCellsUnknown has the gateway try again, as it does while a log has no leader.
+var errCellsUnknown = refusal.New(refusal.Unavailable, "the log's new leader has yet to learn which cells are in memory: try again")
 
 // refuseCell makes the request's refusal, or lists one more cell in it.
 func (t *quota) refuseCell(source string, seq uint64, cell event.Cell) {
@@ -165,6 +174,11 @@ func (k *knownCells) sift(t *quota, s *event.Span, store func(*event.Span)) {
 	}
 	for i := range k.events {
 		if cell := k.events[i].Cell; k.glimpses[i] != 0 && !k.admit(t, &k.events[i]) {
+			if r, _ := k.locate(&k.events[i]); t.newLeader && len(r.Slots) == 0 {
+				t.refused = cmp.Or[error](t.refused, errCellsUnknown)
+				storeUpTo(i)
+				return
+			}
 			t.refuseCell(s.Source, s.FirstSeq+uint64(i), cell)
 			if t.cuts >= MaxCuts {
 				return

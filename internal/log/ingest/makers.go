@@ -13,9 +13,13 @@ import (
 // makersEvery is how often the makers of cells are written to the log while the room for cells is short.
 const makersEvery = budget.CellLife / 16
 
+// makersDiscount lets other clients keep a maker's cells alive beyond its own share, up to four fifths
+// of the room. That is what one client may hold by sending to both regions, so working together gains nothing.
+const makersDiscount = 2
+
 // cellsOf returns how many cells a client keeps in memory or has made, whichever is more.
 func (a *accountant) cellsOf(client admission.Client) int64 {
-	return max(a.estimated(budget.Cells, a.cells, client), a.Applied.Survey().Made(client, a.cells.Used))
+	return max(a.estimated(budget.Cells, a.cells, client), a.Applied.Survey().Made(client, a.cells.Used)/makersDiscount)
 }
 
 // largest returns the client that holds the most of a store. Of a maker and a keeper of as many cells, it is the maker, who can be refused.

@@ -12,6 +12,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/admission/budget"
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/log/feed/feedpb"
+	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // A client takes its share of the cells, and keeps them all in memory with an event now and then. It must not get a second share.
@@ -149,4 +151,66 @@ func TestARegionKeepsToTheRoomForIdentitiesOfItsSmallerTwin(t *testing.T) {
 		w.settle()
 		w.wantTaken(west, "modest", tinySources("b")(0)...)
 	}
+}
+
+func TestAMakerIsNotRefusedForCellsThatOnlyAnotherKeeps(t *testing.T) {
+	t.Parallel()
+	const made = roomForCells * 3 / 4
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	for _, client := range []admission.Client{"maker", "keeper", "keeper"} {
+		w.wantTaken(east, client, w.events(east, made, newCells(0)))
+		w.Run(time.Duration(budget.CellLife*2/5) * time.Millisecond)
+	}
+	w.reportRoom(east, &feedpb.Room{Cells: made, FreeCells: roomForCells - made, FreeBytes: 1 << 40})
+	w.wantTaken(east, "third", w.events(east, 1, newCells(1)))
+	if _, err := w.try(east, "maker", w.events(east, 1, newCells(2))); err != nil {
+		t.Errorf("half an hour after its last event, the maker is told: %v", err)
+	}
+}
+
+// The leader's node is lost, as with its domain, and the ranges have yet to tell the next one which cells they have.
+func TestANewLeaderTakesEventsForACellThatTheRangesHave(t *testing.T) {
+	t.Parallel()
+	const cell = event.Cell(1)
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	halfFull := &feedpb.Room{Cells: roomForCells / 2, FreeCells: roomForCells / 2, FreeBytes: 1 << 40}
+	batch := func(source string, n int) event.Span {
+		return event.NewSpan(source, 0, slices.Repeat([]event.Event{{Time: w.Now(), Cell: cell}}, n))
+	}
+	w.reportRoom(east, halfFull)
+	w.wantTaken(east, "steady", batch("first", 1))
+	for r := range w.cluster.Ranges {
+		set := budget.NewCellSet(256, 7)
+		set.Add(cell)
+		w.leader(east).Receive(w.nodes[east][0].addr, &feedpb.KnownCells{Range: uint32(r), Room: 255, Salt: set.Salt, Slots: set.Slots})
+	}
+	w.wantTaken(east, "steady", batch("before", roomForCells/2))
+
+	lost := w.leader(east).env.Self()
+	w.kill(w.nodes[east][slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.addr == lost })])
+	w.Run(5 * time.Second)
+	w.reportRoom(east, halfFull)
+	if _, err := w.try(east, "steady", batch("after", roomForCells/2)); err != nil {
+		t.Errorf("a client that adds no cell is told: %v", err)
+	}
+}
+
+func TestANewLeaderRefusesNoCellAsNewBeforeTheRangesCanHaveAnswered(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, 1)
+	w.Run(10 * time.Second)
+	lost := w.leader(east).env.Self()
+	w.kill(w.nodes[east][slices.IndexFunc(w.nodes[east], func(n *testNode) bool { return n.addr == lost })])
+	w.Run(timing.Failover)
+	w.reportRoom(east, &feedpb.Room{Cells: roomForCells / 2, FreeCells: roomForCells / 2, FreeBytes: 1 << 40})
+	many := w.events(east, roomForCells/2, newCells(0))
+	var first error
+	w.Tell(w.leader(east).env.Self(), &Append{Client: "steady", Spans: []event.Span{many}, Done: func(_ Ack, err error) { first = err }})
+	if w.Run(timing.Poll * 2); refusal.ReasonOf(first) != refusal.Unavailable {
+		t.Errorf("before the ranges have said which of many cells are new, the client is told: %v", first)
+	}
+	_, err := w.try(east, "steady", many) // until the leader stops waiting for them
+	w.wantRefused(err, "cells")
 }

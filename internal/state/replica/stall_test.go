@@ -21,3 +21,15 @@ func TestThePresentIsReadFromMemoryWhileTheLeasesLogStalls(t *testing.T) {
 		g.checkLevel()
 	}
 }
+
+func TestThePresentIsReadFromMemoryWhileEveryLogStalls(t *testing.T) {
+	g := newRig(t).start().ready(time.Minute)
+	for s := range g.log {
+		g.stalled[s] = true
+	}
+	g.Run(130 * time.Second)
+	r := g.host.slots[cluster.RangeOf(stadium)].Load()
+	if finish := r.windows.Read(stadium, g.TrueTime().Second()+1, new(window.Reading)); finish != nil {
+		t.Errorf("the read is recounted from disk (error: %v)", finish())
+	}
+}

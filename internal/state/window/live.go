@@ -16,10 +16,10 @@ const (
 	shortest, longest = 60, 900 // of Lengths
 
 	// near is how far from the present, either way, a window's last second can
-	// be for memory alone to answer. It covers clocks that disagree.
+	// be for memory alone to answer. It covers clocks that disagree. A cell with no events further
+	// ahead is answered for any later second, as when a stalled log holds the present back.
 	near = 2
-	// maxAhead is the same for a cell with no events that far ahead. It keeps
-	// reads off the disk while a stalled log holds the present back.
+	// maxAhead is how far beyond the present the wheel holds seconds.
 	maxAhead = 120
 	// kept is the age at which a second is in none of those windows.
 	kept = longest + near
@@ -281,7 +281,7 @@ func (l *live) reaches(slot Slot, last event.Second) bool {
 	if last <= l.present+near {
 		return last >= l.present-near
 	}
-	return slot == 0 || last <= l.present+maxAhead && event.Second(l.cells.entry(slot).latest) <= l.present+near
+	return slot == 0 || event.Second(l.cells.entry(slot).latest) <= l.present+near
 }
 
 // windows returns a cell's windows with a last second that memory reaches.

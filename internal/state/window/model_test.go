@@ -254,6 +254,9 @@ func (m *model) read() {
 	}
 	if m.random.IntN(8) == 0 {
 		end = m.present + event.Second(m.random.IntN(2*maxAhead))
+		if end%4 == 0 { // as after a long stall
+			end += []event.Second{kept - 2*maxAhead, kept - maxAhead, kept, 1 << 20}[end/4%4]
+		}
 	}
 	m.readAt(cell, end)
 }

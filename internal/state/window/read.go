@@ -63,11 +63,12 @@ func (r *Range) readKey(cell event.Cell, end event.Second, into *Reading, unfini
 	}
 	inMemory := r.live.reaches(slot, end-1)
 	if inMemory && slot != 0 {
-		for w, s := range r.live.windows(slot, end-1) {
+		last := min(end-1, r.live.present+kept+1) // by then every event has left every window
+		for w, s := range r.live.windows(slot, last) {
 			into.Windows[w] = s.window()
 		}
-		into.FreeDrivers = uint64(r.live.fleet.free(slot, end-1))
-		into.last = r.live.signals.lasts.upTo(slot, end-1)
+		into.FreeDrivers = uint64(r.live.fleet.free(slot, last))
+		into.last = r.live.signals.lasts.upTo(slot, last)
 	}
 	needsBase := slot == 0 || r.live.cells.aside(slot).partial
 	if inMemory && !needsBase {
