@@ -54,9 +54,10 @@ type fakeCluster struct {
 
 	refusesLarge atomic.Int64 // unless zero: reads of many windows are refused, and counted here
 
-	slowParts atomic.Bool // every read of many cells but the first takes over 2 s
-	parts     atomic.Int64
-	pausedMs  atomic.Int64 // the nodes' clocks have missed so much time
+	slowParts   atomic.Bool // every read of many cells but the first takes over 2 s
+	parts       atomic.Int64
+	lacksTwinMs [2]atomic.Int64 // by how much each region's windows trail the other's events
+	pausedMs    atomic.Int64    // the nodes' clocks have missed so much time
 
 	oldest, ageing atomic.Int64 // the earliest time that is taken, and how far each write moves that on
 	acksToLose     atomic.Int64 // so many writes are stored, and answered as if they may not be
@@ -79,7 +80,7 @@ type fakeNode struct {
 	frozen                         atomic.Bool
 	refusesNext, answeredMany      atomic.Int64 // reads of many cells
 	refusesOneIn, askedMany        atomic.Int64
-	delay                          atomic.Int64 // of each read of many cells, in nanoseconds
+	delay                          atomic.Int64 // of each read of windows, in nanoseconds
 	leaderless                     atomic.Bool  // it shows life, but holds every write
 	refusal                        atomic.Pointer[client.Reason]
 	price                          atomic.Pointer[apiv1.Multiplier]
@@ -295,6 +296,7 @@ func (n *fakeNode) Send(ctx context.Context, req *connect.Request[apiv1.SendRequ
 }
 
 func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCellRequest]) (*connect.Response[apiv1.Cell], error) {
+	time.Sleep(time.Duration(n.delay.Load()))
 	if n.loading.Load() {
 		n.refusedAlone.Add(1)
 		return nil, refuse(client.Unavailable)
@@ -311,7 +313,16 @@ func (n *fakeNode) GetCell(_ context.Context, req *connect.Request[apiv1.GetCell
 			totals.RideRequest++
 		}
 	}
-	return connect.NewResponse(&apiv1.Cell{Cell: req.Msg.Cell, Totals: totals, WatermarkMs: time.Now().UnixMilli() - n.pausedMs.Load()}), nil
+	cell := n.cellAt(req.Msg.Cell, time.Now().UnixMilli()-n.pausedMs.Load())
+	cell.Totals = totals
+	return connect.NewResponse(cell), nil
+}
+
+// cellAt is the answer of a node whose own region's watermark is own.
+func (n *fakeNode) cellAt(cell string, own int64) *apiv1.Cell {
+	marks, lag := [2]int64{own, own}, n.lacksTwinMs[n.region].Load()
+	marks[1-n.region] -= lag
+	return &apiv1.Cell{Cell: cell, WatermarkMs: own - lag, Watermarks: &apiv1.Watermarks{East: marks[0], West: marks[1]}, Partial: lag >= 2000}
 }
 
 func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadCellsRequest]) (*connect.Response[apiv1.ReadCellsResponse], error) {
@@ -342,7 +353,7 @@ func (n *fakeNode) ReadCells(_ context.Context, req *connect.Request[apiv1.ReadC
 	resp := &apiv1.ReadCellsResponse{}
 	watermark := n.answerPart()
 	for _, cell := range req.Msg.Cells {
-		resp.Cells = append(resp.Cells, &apiv1.Cell{Cell: cell, WatermarkMs: watermark})
+		resp.Cells = append(resp.Cells, n.cellAt(cell, watermark))
 	}
 	return connect.NewResponse(resp), nil
 }

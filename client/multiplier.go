@@ -78,7 +78,7 @@ type Price struct {
 // Multipliers reads the multipliers of any number of cells, in order, with the
 // guarantee of Multiplier. A cell that can't be had now fails alone.
 func (c *Client) Multipliers(ctx context.Context, cells []Cell) ([]Price, error) {
-	groups := c.divide(cells)
+	groups := c.divide(c.table.Load().own, cells)
 	if err := c.retry(ctx, func(time.Duration) error { return openParts(groups) }); err != nil {
 		return nil, err
 	}

@@ -59,6 +59,7 @@ func (c *Client) readSharedParts(ctx context.Context, groups []*group, answers [
 			g.node.Doubt() // as a race would by now
 		case p.err == nil:
 			g.node.Served()
+			c.detour.Count()
 			place(g, p.value, answers)
 			continue
 		}

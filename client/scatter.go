@@ -35,14 +35,13 @@ type group struct {
 	early atomic.Pointer[sharedPart] // its place in a shared call, until an attempt takes that over
 }
 
-// divide groups cells by the node that holds them. It never prefers a standby to save a call:
-// under load standbys are passive, and would pass the read on.
-func (c *Client) divide(cells []Cell) (groups []*group) {
-	own := c.table.Load().own
+// divide groups cells by the node of a region that holds them. It never prefers a standby to save
+// a call: under load standbys are passive, and would pass the read on.
+func (c *Client) divide(r *region, cells []Cell) (groups []*group) {
 	open := map[*node]*group{}
 	for i, cell := range cells {
 		via := cellRoute(cell)
-		n := c.best(own, via)
+		n := c.best(r, via)
 		g := open[n]
 		if g == nil || len(g.cells) == maxRequestCells {
 			g = &group{node: n, via: via, wide: len(cells) > fewCells}
