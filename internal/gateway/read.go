@@ -13,6 +13,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/gateway/schema"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/route"
 	"github.com/twinsurge/twinsurge/internal/state/replica"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -131,11 +132,12 @@ func (g *Gateway) windowEnd(end event.Millis) (event.Second, error) {
 
 var errNoReplica = refusal.New(refusal.Unavailable, "no replica of the cell's range answered in time: try again, or ask the other region")
 
-// read returns a reading for each cell. It is the twin's if this region has lost entries, and the twin can do better.
+// read returns a reading for each cell. It is the twin's if this region has lost entries or is behind, and the twin can do better.
 func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second, minWatermark event.Millis) ([]*replica.Reading, error) {
 	ours, err := g.readIn(ctx, g.Region, cells, end, minWatermark)
 	lacking := func(r *replica.Reading) bool { return r.Lacking }
-	if refusal.ReasonOf(err) != refusal.Unsound && !slices.ContainsFunc(ours, lacking) || !g.reachesTwin(g.Cluster.RangeOf(cells[0])) {
+	lost := refusal.ReasonOf(err) == refusal.Unsound || slices.ContainsFunc(ours, lacking)
+	if !lost && !g.twinIsAhead(ctx, cells, end, ours) || !g.reachesTwin(g.Cluster.RangeOf(cells[0])) {
 		return ours, err
 	}
 	if !g.isPast(end) {
@@ -146,6 +148,9 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	theirs, failed := g.readIn(ctx, g.Region.Twin(), cells, end, minWatermark)
 	if failed != nil {
 		return ours, err
+	}
+	if !lost && route.Whole(theirs[0].Watermarks.Least(), 0, g.Clock.Now()) {
+		g.detour.TwinWasWhole()
 	}
 	for i, r := range ours {
 		if r.Watermarks.Least() > theirs[i].Watermarks.Least() {
@@ -197,7 +202,7 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		},
 		Settle: func(i int, from *forward.Peer, r *forward.Reading) bool {
 			if twin.is(from) { // this region will soon give a whole answer, so only such a one will do
-				if r.Refused == nil && r.Watermarks.Least() >= minWatermark && !r.Lacking && !partial(r.Watermarks.Least(), g.Clock.Now()+timing.Late) {
+				if r.Refused == nil && !r.Lacking && route.Whole(r.Watermarks.Least(), minWatermark, g.Clock.Now()) {
 					best[i] = &r.Reading
 				}
 				return best[i] == &r.Reading
@@ -222,6 +227,9 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 		}}
 	if region != g.Region {
 		s.Hedge = wanHedge
+	}
+	if transport.ForEitherRegion(ctx) {
+		twin.late = s.Hedging
 	}
 	past := g.isPast(end)
 	if past {

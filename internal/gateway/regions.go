@@ -39,7 +39,7 @@ func (g *Gateway) byRegion(api http.Handler) http.Handler {
 	own, twin := regionPath(g.Region), regionPath(g.Region.Twin())
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
-	mux.Handle(own+"/", http.StripPrefix(own, api))
+	mux.Handle(own+"/", http.StripPrefix(own, transport.Naming(g.Region, api)))
 	mux.Handle(twin+"/", http.StripPrefix(twin, g.port.Addressed(g.Region.Twin(), g.port.ForBrowsers(g.port.ReadsOnlyAtReadPort(g.newTwinProxy())))))
 	return mux
 }
@@ -54,7 +54,7 @@ func (g *Gateway) ForTwin() (string, http.Handler) {
 		control := http.NewResponseController(w)
 		control.SetReadDeadline(time.Now().Add(transport.SlowClientLimit))
 		control.SetWriteDeadline(time.Now().Add(2 * transport.SlowClientLimit))
-		g.port.Handler().ServeHTTP(w, r)
+		transport.Naming(g.Region, g.port.Handler()).ServeHTTP(w, r)
 	}))
 }
 

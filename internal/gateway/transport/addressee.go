@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -35,6 +36,22 @@ func (p *Port) Addressed(region event.Region, next http.Handler) http.Handler {
 		}
 		Refuse(w, r, refused)
 	})
+}
+
+// Naming has next treat every request as one that names the region, as a path under apiv1.RegionURL does.
+func Naming(region event.Region, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.Clone(r.Context())
+		r.Header.Add(apiv1.RegionHeader, region.String())
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ForEitherRegion reports whether ctx is that of a plain client's request which names no region.
+// The Go client chooses the region by itself.
+func ForEitherRegion(ctx context.Context) bool {
+	v := VisitIn(ctx)
+	return v != nil && v.anyRegion
 }
 
 func misdirected(what string, named []string, own string) *refusal.Error {
