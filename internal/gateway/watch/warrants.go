@@ -17,6 +17,10 @@ import (
 // warrantKept is how long after its coming a warrant is used.
 const warrantKept = timing.Poll + timing.Beat
 
+// callSpacing is how long the next round waits for each holder that a round asks. A node whose streams
+// cover a large region so makes 1,000 calls a second at most, and one that asks 50 holders or fewer never waits.
+const callSpacing = time.Millisecond
+
 // round numbers a hub's requests for warrants, from one.
 type round uint64
 
@@ -24,6 +28,7 @@ type round uint64
 type warrants struct {
 	byRange [][2]warrant // and by region
 	started round
+	restEnd time.Time // see callSpacing
 	asking  bool
 	news    [2]uint64 // by region, counts the answers and the failures
 	heard   chan struct{}
@@ -96,7 +101,12 @@ func (h *Hub) startRound() (busy bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	ws := &h.warrants
+	now := time.Now()
+	if now.Before(ws.restEnd) {
+		return true
+	}
 	ws.started++
+	holders := map[string]bool{} // as last heard
 	for region := range event.Region(2) {
 		var due []event.Range
 		for r := range ws.byRange {
@@ -104,6 +114,7 @@ func (h *Hub) startRound() (busy bool) {
 			if w.wanted {
 				w.wanted, w.out = false, ws.started
 				due = append(due, event.Range(r))
+				holders[w.Node] = true
 			}
 			busy = busy || w.out != 0
 		}
@@ -111,6 +122,7 @@ func (h *Hub) startRound() (busy bool) {
 			go h.runRound(ws.started, region, due)
 		}
 	}
+	ws.restEnd = now.Add(time.Duration(len(holders)) * callSpacing)
 	ws.asking = busy
 	return busy
 }
