@@ -12,7 +12,6 @@ import (
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
 	"github.com/twinsurge/twinsurge/internal/event"
-	"github.com/twinsurge/twinsurge/internal/state/replica"
 )
 
 // waysToRead reads testCell at a node. The ways whose names begin with "east" name that region.
@@ -83,37 +82,6 @@ func TestNoReadWaitsForATwinThatIsCutOff(t *testing.T) {
 				t.Fatalf("after %v it gave %v", time.Since(start), got.Watermarks)
 			}
 			time.Sleep(100 * time.Millisecond)
-		}
-	})
-}
-
-// slowState takes a while over each read, on a node that still answers probes.
-type slowState struct {
-	State
-	delay time.Duration
-}
-
-func (s slowState) Read(cell event.Cell, end event.Second, into *replica.Reading) error {
-	time.Sleep(s.delay)
-	return s.State.Read(cell, end, into)
-}
-
-func TestALatePublisherIsHedgedToTheTwinUnlessItsRegionIsNamed(t *testing.T) {
-	inMadeUpTime(t, func(t *testing.T) {
-		const delay = 800 * time.Millisecond
-		w := newWorld(t, func(c *Config) {
-			if c.Node == "east-1" {
-				c.State = slowState{c.State, delay}
-			}
-		})
-		east := w.nodes[event.East]
-		w.set(func() { east[2].passive = true })
-		for name, read := range waysToRead(t, east[0]) {
-			start := time.Now()
-			if read(); (time.Since(start) >= delay) != strings.HasPrefix(name, "east") {
-				t.Errorf("%s took %v", name, time.Since(start))
-			}
-			time.Sleep(time.Second)
 		}
 	})
 }

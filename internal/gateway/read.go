@@ -228,9 +228,6 @@ func (g *Gateway) readIn(ctx context.Context, region event.Region, cells []event
 	if region != g.Region {
 		s.Hedge = wanHedge
 	}
-	if transport.ForEitherRegion(ctx) {
-		twin.late = s.Hedging
-	}
 	past := g.isPast(end)
 	if past {
 		s.Restraint, s.Patience = recountRestraint, recountPatience

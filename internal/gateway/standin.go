@@ -14,13 +14,12 @@ import (
 )
 
 // standIn adds the twin's replicas to one search of this region, for the ranges that only a passive standby is left to answer for.
-// A replica that is merely slow sends a read across the link only if that names no region, and one that is overloaded never does.
+// A replica that is merely slow or overloaded sends no read across the link.
 type standIn struct {
 	g        *Gateway
 	region   event.Region                   // that is searched
 	standbys map[event.Range]refusal.Reason // Passive or Waking
 	asked    []*forward.Peer
-	late     func(*forward.Peer) bool // nil unless the read may be hedged to the twin
 }
 
 func (s *standIn) noteStandby(id event.Range, state refusal.Reason) {
@@ -36,10 +35,7 @@ func (s *standIn) noteStandby(id event.Range, state refusal.Reason) {
 // needed doesn't wait for a standby to wake: that takes timing.Silence, and a probe finds a dead publisher at once.
 func (s *standIn) needed(own []*forward.Peer, id event.Range) bool {
 	silent := func(p *forward.Peer) bool { return !p.Reachable() || p.Suspect() && !s.g.meetsOverload() }
-	if s.standbys[id] != refusal.Passive {
-		return s.standbys[id] == refusal.Waking
-	}
-	return slices.ContainsFunc(own, silent) || s.late != nil && !s.g.meetsOverload() && slices.ContainsFunc(own, s.late)
+	return s.standbys[id] == refusal.Waking || s.standbys[id] == refusal.Passive && slices.ContainsFunc(own, silent)
 }
 
 // after returns the nodes to ask for a range: the region's own, and then any of the twin's.

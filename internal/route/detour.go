@@ -13,7 +13,7 @@ import (
 // tied to a region takes a detour to the other one in two cases:
 //
 //  1. Its own region is late with a part. That is a hedge, and hedges have a Budget, or an overload
-//     would spread to the twin.
+//     would spread to the twin. Only the Go client hedges: a gateway asks the twin once a publisher is silent.
 //  2. Its own region is Behind and the twin is not, as after a restart.
 //
 // Only a Whole answer is taken from the twin. journal/one-slow-node.md has the figures.

@@ -112,12 +112,6 @@ func (s *Search[N, Q, A]) Expecting() bool {
 	return slices.ContainsFunc(s.busy, func(e *attempt[N, Q, A]) bool { return e.to.Reachable() })
 }
 
-// Hedging reports whether a call is out to a node that is so late that the Budget has paid for asking others.
-func (s *Search[N, Q, A]) Hedging(n N) bool {
-	at := s.attemptAt(n)
-	return at >= 0 && s.busy[at].hedged
-}
-
 // planLap leaves out of the first lap the nodes known to be unreachable, unless there is no other.
 func (s *Search[N, Q, A]) planLap(first bool) {
 	for i := range s.progress {
