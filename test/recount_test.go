@@ -142,6 +142,11 @@ func (c *cluster) resend(region string, b batch) {
 // commit time. An endMs of zero means now.
 func (c *cluster) readAll(url string, commit, endMs int64) []reading {
 	c.t.Helper()
+	for _, n := range c.Nodes() {
+		if n.URL == url { // or the twin could answer for a region that is behind
+			url += "/regions/" + n.Region
+		}
+	}
 	var answer struct{ Cells []reading }
 	eventually(c.t, url+" has caught up", func() error {
 		err := post(url+"/v1/cells:read", map[string]any{"cells": cells, "min_watermark_ms": commit, "window_end_ms": endMs}, &answer)

@@ -137,7 +137,7 @@ func (g *Gateway) read(ctx context.Context, cells []event.Cell, end event.Second
 	ours, err := g.readIn(ctx, g.Region, cells, end, minWatermark)
 	lacking := func(r *replica.Reading) bool { return r.Lacking }
 	lost := refusal.ReasonOf(err) == refusal.Unsound || slices.ContainsFunc(ours, lacking)
-	if !lost && !g.twinIsAhead(ctx, cells, end, ours) || !g.reachesTwin(g.Cluster.RangeOf(cells[0])) {
+	if !lost && !g.takesDetour(ctx, cells, end, ours) || !g.reachesTwin(g.Cluster.RangeOf(cells[0])) {
 		return ours, err
 	}
 	if !g.isPast(end) {

@@ -167,6 +167,8 @@ func (s *share) answerWindows(readings []forward.Reading) {
 		r := &readings[i]
 		if lost || r.Refused != nil || r.Lacking || !current(&r.Reading, s.Region, s.began) {
 			done(nil, nil)
+		} else if s.behind(&r.Reading, now) && s.twinIsAhead(s.windows.cells[i], s.end()) {
+			done(nil, nil)
 		} else if answer, err := s.cellAnswer(&messages[i], s.windows.cells[i], s.end(), &r.Reading, now); err != nil {
 			done(nil, nil)
 		} else {

@@ -64,14 +64,15 @@ func (g *Gateway) behind(r *replica.Reading, now event.Millis) bool {
 	return route.Behind(r.Watermarks[g.Region], r.Watermarks[g.Region.Twin()], now)
 }
 
-// twinIsAhead reports whether a read for either region should ask the twin, as this region is behind and the twin is not.
-func (g *Gateway) twinIsAhead(ctx context.Context, cells []event.Cell, end event.Second, ours []*replica.Reading) bool {
+// takesDetour reports whether a read for either region should ask the twin, as this region is behind and the twin is not.
+func (g *Gateway) takesDetour(ctx context.Context, cells []event.Cell, end event.Second, ours []*replica.Reading) bool {
 	now := g.Clock.Now()
 	i := slices.IndexFunc(ours, func(r *replica.Reading) bool { return g.behind(r, now) })
-	if i < 0 || g.isPast(end) || !transport.ForEitherRegion(ctx) {
-		return false
-	}
-	cell := cells[i]
+	return i >= 0 && !g.isPast(end) && transport.ForEitherRegion(ctx) && g.twinIsAhead(cells[i], end)
+}
+
+// twinIsAhead is route.Detour.TwinIsAhead, with a cell that this region is behind with for the probe.
+func (g *Gateway) twinIsAhead(cell event.Cell, end event.Second) bool {
 	return g.detour.TwinIsAhead(func() bool {
 		if !g.reachesTwin(g.Cluster.RangeOf(cell)) {
 			return false

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/load"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
@@ -61,10 +62,10 @@ func (n *nemesis) regionLoss() (func() error, error) {
 
 // awaitTwin waits until the twin has all that the round's region has acknowledged.
 func (n *nemesis) awaitTwin() error {
-	now := record.Now().MS()
+	now, twin := record.Now().MS(), twinOf(n.region)
 	return eventually(confirmWithin, func(ctx context.Context) error {
 		var got struct{ Cells []record.Cell }
-		err := n.load.Ask(ctx, n.cluster.URLs(twinOf(n.region))[0]+"/v1/cells:read", load.ManyCells(n.cells()), &got)
+		err := n.load.Ask(ctx, apiv1.RegionURL(n.cluster.URLs(twin)[0], twin)+"/v1/cells:read", load.ManyCells(n.cells()), &got)
 		if slices.ContainsFunc(got.Cells, func(c record.Cell) bool { return c.WatermarkMS <= now }) {
 			err = errors.New("the twin is behind")
 		}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/internal/harness/chaos/record"
 )
 
@@ -272,7 +273,9 @@ func (l *Load) readEverywhere(ctx context.Context, read record.Read) []*record.C
 	for first := 0; first < len(nodes); first += nodesPerReader {
 		readers.Go(func() {
 			for i := first; i < min(first+nodesPerReader, len(nodes)); i++ {
-				calls[i] = l.read(ctx, nodes[i], 0, new(read))
+				node := nodes[i]
+				node.URL = apiv1.RegionURL(node.URL, record.Regions[node.Region]) // or the twin could answer for a region that is behind
+				calls[i] = l.read(ctx, node, 0, new(read))
 			}
 		})
 	}
