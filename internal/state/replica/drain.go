@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinsurge/twinsurge/internal/log/feed"
 	"github.com/twinsurge/twinsurge/internal/timing"
@@ -27,6 +28,17 @@ func (h *Host) noteDrain(frame *feed.Frame) bool {
 // started counts the twin's backlog: answers are partial until that is in, and the loads would leave it only its guaranteed share.
 func (h *Host) standbysWait() bool {
 	return h.env.Uptime()-h.startedAt < timing.Restart && h.Draining()
+}
+
+// unsavedInDrain returns how much memory unsaved events may take in a drain, and until the checkpoint after it; otherwise zero.
+// Checkpoints come whenever a third of that is full, and small ones cost more for each event. A takeover
+// must replay what is unsaved, and with twice smallUnsaved that is about as much as between two checkpoints of live traffic.
+func (h *Host) unsavedInDrain() int64 {
+	until := time.Duration(h.drainsUntil.Load())
+	if until == 0 || h.env.Uptime() > until+timing.Checkpoint || h.cfg.Memory == nil {
+		return 0
+	}
+	return min(2*smallUnsaved, h.cfg.Memory().Limit/8)
 }
 
 // expectsBacklog reports whether memory that the windows have freed should be kept. They shrink in a cut, and the twin's events

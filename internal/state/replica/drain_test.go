@@ -97,3 +97,24 @@ func TestAfterAStartOnlyStandbysWaitForTheBacklogAndNotForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainMayLeaveMoreUnsavedOnlyOnALargeNodeAndForAWhile(t *testing.T) {
+	g, memory := newRig(t).start().ready(5*time.Second), budget.Memory{Limit: 8 << 30}
+	g.host.cfg.Memory = func() budget.Memory { return memory }
+	raised := func() bool { return g.host.unsavedInDrain() > smallUnsaved }
+	g.twinAt = g.TrueTime()
+	if g.Run(10 * time.Second); raised() {
+		t.Error("the limit is raised in a cut")
+	}
+	g.twinAt += 500
+	if g.Run(timing.Stuck); !raised() {
+		t.Error("the limit falls before a checkpoint has saved the backlog")
+	}
+	if memory.Limit = 2 << 30; raised() {
+		t.Error("the limit is raised on a small node")
+	}
+	memory.Limit = 8 << 30
+	if g.Run(timing.Checkpoint); raised() {
+		t.Error("the limit stays raised")
+	}
+}

@@ -41,7 +41,7 @@ func (h *Host) boundUnsaved() {
 	for _, r := range h.running {
 		total += r.unsavedBytes()
 	}
-	limit := min(h.cfg.MaxUnsaved, smallUnsaved)
+	limit := min(h.cfg.MaxUnsaved, max(smallUnsaved, h.unsavedInDrain()))
 	if total > limit/3 {
 		limit = min(h.cfg.MaxUnsaved, max(limit, h.memoryBytes()*unsavedPercent/100))
 	}
