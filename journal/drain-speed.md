@@ -1,5 +1,7 @@
 # How fast replay can drain
 
+[A later entry](drain-limits.md) has what has changed since.
+
 Ten minutes in one means merging at 11 times real time, the twin's live events included. At the full load a minute's cut drained at 2.3. **The target is still missed**, and by the arithmetic below replay can't reach it at scale 0.3.
 Every run here shared its machine with heavy builds and tests, and kept its data in memory. None was at the full load. No recount was wrong.
 

@@ -17,6 +17,9 @@ Intake and the merge are held back meanwhile, and then have to catch up too. On 
 | No probation for stalls while the median node is full | No second wave of replays | A node that is truly slow would keep its duties on a shared machine |
 | A returning node's own replicas turn passive until its probation ends | No replay of its absence | With full windows the load costs more than that replay, and each pardon would be a takeover |
 
+Only the first would pass the test, which needs a checkpoint under 3 s old. It was weighed again for version 6, for regions whose domains have several nodes. Half of capacity is 50 to 65% busy with passive standbys,
+so they would have to stay active up to about 80%, where reads already queue. The large clusters' gates run at about 66%, so the choice needs runs on separate machines. The logs' part is already sifted with the vector unit.
+
 The merge's pace was suspected too. A backlog already gets three tenths of the live rate on top, so it is the CPU that is short.
 
 **Test.** `TestATakeoverWithLittleCPUToSpareServesInTime` in internal/state/replica is marked.
