@@ -22,3 +22,5 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [ORD-1953](ORD-1953-a-deaf-log-binds-itself-again.patch) | 0caaa5be | A log that goes deaf withdraws its request for an exemption. That works only in the simulator | [ORD-1953](../bugs/ORD-1953-a-deaf-region-gets-no-takeover.md) |
 | [twin-survey-sample](twin-survey-sample.patch) | cdbf3203 | The budgets survey an eighth of a busy twin's events while room is ample. It saves 1% of all CPU, and overstates what a client holds by a third | [wasted-work](../wasted-work.md#sampling-the-twins-events) |
 | [frames-in-own-memory](frames-in-own-memory.patch) | cdbf3203 | A long message points into its frame, and is not copied out of it. No gain showed in a cluster | [wasted-work](../wasted-work.md#copies-of-entries) |
+| [poll-busy-sockets](poll-busy-sockets.patch) | 1cce4d20 | Every socket is read on a timer. It is only a trial, and saved a fifth with two threads and nothing with one | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
+| [read-on-the-beat](read-on-the-beat.patch) | f9e3b135 | A stream whose reads join batches is read just before each batch. No gain showed | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
