@@ -11,7 +11,7 @@ import os
 import random
 import sys
 
-from rig import CAPPED, HOME, HOMES, HOT, REGIONS, now, side
+from rig import CAPPED, HOME, HOMES, HOT, REGIONS, now, side, tenths
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../clients/python"))
 
@@ -44,7 +44,7 @@ class Areas:
             return
         self.counts["area reads"] += 1
         listed, refused = [m["cell"] for m in body["multipliers"]], {r.get("cell") or r.get("zone") for r in body["refused"]}
-        values, watermark = [round(m["multiplier"] * 10) for m in body["multipliers"]], int(body["watermark_ms"])
+        values, watermark = [tenths(m["multiplier"]) for m in body["multipliers"]], int(body["watermark_ms"])
         run.expect(len(set(listed)) == len(listed) and values == sorted(values, reverse=True) and all(v > above for v in values), "P70", "area_form", str(body)[:600])
         text = f"{name}, at {t0:.0f}: {dict(body, multipliers=[])}"
         run.expect(body["partial"] or not refused, "P70", "area_partial", text)
@@ -61,7 +61,7 @@ class Areas:
         while not run.ended.wait(0.3):
             with contextlib.suppress(OSError, ValueError, KeyError, http.client.HTTPException):
                 name = run.pick(region)
-                with contextlib.closing(http.client.HTTPConnection(run.known[name]["url"][7:], timeout=12)) as connection:
+                with contextlib.closing(http.client.HTTPConnection(run.address(name), timeout=12)) as connection:
                     connection.request("GET", "/v1/multipliers:watch?snapshot=true&" + QUERY)
                     if (response := connection.getresponse()).status == 200:
                         self.take(name, response)
@@ -98,7 +98,7 @@ class Areas:
                         highest[cell] = max(stamp, highest.get(cell, stamp))
                         if look is mirror:
                             run.expect(t0 - m["watermark_ms"] < 2000, "P72", "mirror_stale", f"{region} at {t0:.0f}: {m}")
-                            self.views.append(("mirror", region, now(), m["watermark_ms"], {cell: round(m["multiplier"] * 10)}))
+                            self.views.append(("mirror", region, now(), m["watermark_ms"], {cell: tenths(m["multiplier"])}))
                             run.good["mirror " + region].append(now())
 
     def errors(self, region, t0, t1):
@@ -152,7 +152,7 @@ class Areas:
         caps = [(note, commit) for note in run.caps.values() for _, commit, _, _ in filter(run.kept, note["acks"])]
         for way, where, when, watermark, values in self.views:
             self.counts[way + " prices"] += len(values)
-            most = min((round(note["max"] * 10) for note, commit in caps if commit <= watermark and when < note["may_end"]), default=math.inf)
+            most = min((tenths(note["max"]) for note, commit in caps if commit <= watermark and when < note["may_end"]), default=math.inf)
             for cell, value in values.items():
                 text = f"{way} at {where} has {cell} at {value}, {when - watermark:.0f} ms after its watermark"
                 if when < run.stopped and value not in in_force(cell, watermark - 5, when + 5):
