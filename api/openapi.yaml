@@ -2657,6 +2657,9 @@ components:
                     type: array
                     items:
                         $ref: '#/components/schemas/StoppedFeed'
+                only_feeds_stopped:
+                    type: boolean
+                    description: The region would be healthy but for those. They need nothing of its nodes, and may have been meant to stop.
                 zones_away:
                     type: array
                     items:

@@ -56,4 +56,7 @@ func TestAnAreasWindowsAreThoseOfItsCells(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	must(t, unless(check(west, 0, 0), "an answer in a cut is not partial"))
 	fails(t, "not level", "export", file, "--windows", "1s", "--zone", cells[0], "--region", west, "--dir", c.dir)
+	began := time.Now()
+	fails(t, "not level", "export", file, "--windows", "1s", "--from", "4s", "--region", west, "--dir", c.dir)
+	must(t, unless(time.Since(began) < time.Minute, "every range waited for the other region, at every end"))
 }

@@ -83,6 +83,7 @@ func TestAStoppedFeedIsNamed(t *testing.T) {
 	}
 	named(east)
 	named(west)
+	c.run("status", "--wait") // a feed may have been meant to stop, and must not hold up a backup or an upgrade
 	must(t, chromedp.Do(page.ctx, chromedp.Navigate(c.any(east))))
 	page.shows("#east", "DRIVER_AVAILABLE events stopped")
 

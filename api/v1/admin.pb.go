@@ -289,6 +289,8 @@ type Status struct {
 	// The state of the logs, for an order that is given on the strength of this status. It is good for 30 s.
 	Guard        string         `protobuf:"bytes,400,opt,name=guard,proto3" json:"guard,omitempty"`
 	StoppedFeeds []*StoppedFeed `protobuf:"bytes,680,rep,name=stopped_feeds,json=stoppedFeeds,proto3" json:"stopped_feeds,omitempty"`
+	// The region would be healthy but for those. They need nothing of its nodes, and may have been meant to stop.
+	OnlyFeedsStopped bool `protobuf:"varint,710,opt,name=only_feeds_stopped,json=onlyFeedsStopped,proto3" json:"only_feeds_stopped,omitempty"`
 	// As in ShardStatus, for all the shards.
 	ZonesAway     []*ZoneAway `protobuf:"bytes,681,rep,name=zones_away,json=zonesAway,proto3" json:"zones_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -540,6 +542,13 @@ func (x *Status) GetStoppedFeeds() []*StoppedFeed {
 		return x.StoppedFeeds
 	}
 	return nil
+}
+
+func (x *Status) GetOnlyFeedsStopped() bool {
+	if x != nil {
+		return x.OnlyFeedsStopped
+	}
+	return false
 }
 
 func (x *Status) GetZonesAway() []*ZoneAway {
@@ -3285,7 +3294,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x10FindTwinResponse\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\x12\n" +
-	"\x10GetStatusRequest\"\xf1\t\n" +
+	"\x10GetStatusRequest\"\xa0\n" +
+	"\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x15\n" +
@@ -3321,7 +3331,8 @@ const file_twinsurge_v1_admin_proto_rawDesc = "" +
 	"\x0fhistory_from_ms\x184 \x01(\x03R\rhistoryFromMs\x12&\n" +
 	"\x04gaps\x18\xe6\x01 \x03(\v2\x11.twinsurge.v1.GapR\x04gaps\x12\x15\n" +
 	"\x05guard\x18\x90\x03 \x01(\tR\x05guard\x12?\n" +
-	"\rstopped_feeds\x18\xa8\x05 \x03(\v2\x19.twinsurge.v1.StoppedFeedR\fstoppedFeeds\x126\n" +
+	"\rstopped_feeds\x18\xa8\x05 \x03(\v2\x19.twinsurge.v1.StoppedFeedR\fstoppedFeeds\x12-\n" +
+	"\x12only_feeds_stopped\x18\xc6\x05 \x01(\bR\x10onlyFeedsStopped\x126\n" +
 	"\n" +
 	"zones_away\x18\xa9\x05 \x03(\v2\x16.twinsurge.v1.ZoneAwayR\tzonesAway\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +

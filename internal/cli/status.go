@@ -33,7 +33,7 @@ It fails if no node answers, or if --wait runs out of time.`,
 	}
 	asJSON := jsonFlag(cmd)
 	only := regionFlag(cmd, "region", "show only this region")
-	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy, and every range has a publisher")
+	wait := cmd.Flags().Bool("wait", false, "wait until the verdict is healthy but for stopped feeds, and every range has a publisher")
 	return withConnection(cmd, 5*time.Minute, func(ctx context.Context, connection *connection, _ []string) error {
 		var cluster operator.Cluster
 		var statuses []*apiv1.Status
@@ -67,12 +67,12 @@ It fails if no node answers, or if --wait runs out of time.`,
 	})
 }
 
-// firstProblem returns "" if all are healthy, and every range has a publisher.
+// firstProblem returns "" if all are healthy but for stopped feeds, and every range has a publisher.
 // The verdict passes over a lease that is changing hands, and has no holder for a moment.
 func firstProblem(statuses []*apiv1.Status) string {
 	for _, s := range statuses {
 		switch {
-		case s.Verdict == operator.Healthy:
+		case s.Verdict == operator.Healthy, s.OnlyFeedsStopped:
 			if i := slices.IndexFunc(s.Ranges, unpublished); i >= 0 {
 				return fmt.Sprintf("%s: range %d has no publisher yet", s.Region, s.Ranges[i].Range)
 			}

@@ -101,7 +101,7 @@ def upgrade_from_5(run, trouble=None):
         run.expect((got := trips(run, name, FILE_CELL)) == (FILE_EVENTS, sum(range(FILE_EVENTS))), "P63", "file_miscounted", f"{name}: {got}")
     if client:
         judge_old_client(run, client)
-    put_policy(run, EAST, FINE_RULES)
+    put_policy(run, EAST, [{"tick": 0.01}])
     for region in REGIONS:
         run.resend(region)
     run.finish()

@@ -4,7 +4,7 @@ import itertools
 from time import sleep
 
 from rig import EAST, HOMES, REGIONS, WEST, Stuck, child, now, side, tenths, twin
-from scenarios import E1, EASTS, WESTS, scenario
+from scenarios import E1, EASTS, W2, WESTS, scenario
 
 ZONES = list(HOMES)
 FLOORED = {child(zone, 6, 6, 6, 6, 6): zone for zone in (ZONES[1], ZONES[2])}  # areas of seven cells, which get no events
@@ -135,4 +135,27 @@ def floors_in_a_takeover(run):
         run.healthy()
         run.do(f"zone move {dead} --to {dead} --timeout 60s")
         rests_at(run, floor)
+    run.finish()
+
+
+@scenario(caps=True)
+def owners_change(run):
+    """For the add-ons: a crash, a frozen node, a move, a cut, and a restart of both regions. None may lose a price."""
+    run.kill(E1)
+    sleep(8)
+    run.start(E1)
+    sleep(5)
+    with run.frozen(W2):
+        sleep(4)
+    run.do(f"zone move {ZONES[0]} --to west --timeout 60s")
+    sleep(5)
+    run.do("cluster cut")
+    sleep(14)
+    run.do("cluster heal")
+    run.do(f"zone move {ZONES[0]} --to east --timeout 60s")
+    sleep(5)
+    run.kill(*EASTS, *WESTS)
+    sleep(3)
+    run.start(*EASTS, *WESTS)
+    sleep(10)
     run.finish()

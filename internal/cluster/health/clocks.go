@@ -95,6 +95,7 @@ func DoubtTime(status *apiv1.Status, by event.Millis) {
 		return
 	}
 	status.Partial = true
+	status.OnlyFeedsStopped = false
 	status.Problems = append(status.Problems, &apiv1.Problem{
 		What:     fmt.Sprintf("some clocks are %v ahead of the time that %s keeps, so reads there are partial", seconds(int64(by)), status.Node),
 		NextStep: "if the clocks have stepped to the right time, wait for the nodes to follow; else put them right; " + runbook})

@@ -24,7 +24,15 @@ func (a *assessment) checkFeeds() {
 			change = "fell to " + humanize.CommafWithDigits(f.Rate, 1) + " a second"
 		}
 		ago := a.Now.Sub(time.UnixMilli(int64(f.Since))).Round(5 * time.Second)
-		a.add(degraded, fmt.Sprintf("%s %s about %v ago, from %s a second, while other kinds go on, so prices may be wrong", events, change, ago, humanize.CommafWithDigits(f.Usual, 1)),
+		a.add(notice, fmt.Sprintf("%s %s about %v ago, from %s a second, while other kinds go on, so prices may be wrong", events, change, ago, humanize.CommafWithDigits(f.Usual, 1)),
 			"mend their sender; meanwhile `twinsurge cap set 1.0` turns surge off (\"Prices are wrong\" in the runbook); if they were meant to end, this passes in two hours")
+	}
+}
+
+// weighFeeds comes after every other check, so that `status --wait` can tell a stopped feed from a fault of the cluster.
+func (a *assessment) weighFeeds() {
+	if len(a.status.StoppedFeeds) > 0 && a.severity < degraded {
+		a.severity = degraded
+		a.status.OnlyFeedsStopped = true
 	}
 }

@@ -87,6 +87,7 @@ func Assess(f Facts) *apiv1.Status {
 		a.status.Settled = f.SettledAt == f.Plan.Version
 	}
 	a.findProblems()
+	a.weighFeeds()
 	a.status.Verdict = [...]string{"healthy", "degraded", "unavailable"}[a.severity]
 	return a.status
 }

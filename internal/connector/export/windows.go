@@ -99,7 +99,7 @@ func (w *Windows) copyRange(ctx context.Context, r uint32, product client.Produc
 	ctx, cancel := context.WithTimeout(ctx, rangeTimeout)
 	defer cancel()
 	var rows []WindowRow
-	for page, err := range w.Cluster.RangeCells(ctx, r, w.Areas, product, client.ReadOptions{WindowEnd: end, MinWatermark: end}) {
+	for page, err := range w.Cluster.RangeCells(ctx, r, w.Areas, product, w.readOptions(end)) {
 		if err != nil {
 			return err
 		}
@@ -112,6 +112,16 @@ func (w *Windows) copyRange(ctx context.Context, r uint32, product client.Produc
 		}
 	}
 	return nil
+}
+
+// readOptions stops waiting for the other region once one wait has failed, since in a cut every range would wait at every end.
+func (w *Windows) readOptions(end client.Millis) client.ReadOptions {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.progress.Partial {
+		return client.ReadOptions{WindowEnd: end}
+	}
+	return client.ReadOptions{WindowEnd: end, MinWatermark: end}
 }
 
 func (w *Windows) add(page *apiv1.ListCellsResponse, rows []WindowRow) error {
