@@ -60,6 +60,7 @@ func (p *Port) mountEdgeKey() {
 
 // HandlerOr is Handler for a port that has only some of the methods. Calls of the others, and those that name a region, go to others.
 func (p *Port) HandlerOr(others http.Handler) http.Handler {
+	p.learnChanges()
 	others = p.ReadsOnlyAtReadPort(others)
 	mux := http.NewServeMux()
 	mux.Handle("/", p.handler)

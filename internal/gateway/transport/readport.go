@@ -115,23 +115,49 @@ func isRead(r *http.Request) bool {
 	return (r.Method == http.MethodGet || r.Method == http.MethodHead) && !strings.Contains(path, "/debug/")
 }
 
-// postedReads has the paths to which a read may be posted. A method's name says whether it reads.
+// reading matches the name of a method that changes nothing.
+var reading = regexp.MustCompile(`^(Get|List|Read|Scan|Find|Watch|Mirror)[A-Z]`)
+
+// postedReads has the paths to which a read may be posted.
 var postedReads = func() map[string]bool {
-	paths, reading := map[string]bool{}, regexp.MustCompile(`^(Get|List|Read|Scan|Find|Watch|Mirror)[A-Z]`)
-	for _, name := range services {
-		service, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
-		methods := service.(protoreflect.ServiceDescriptor).Methods()
-		for i := range methods.Len() {
-			method := methods.Get(i)
-			if !reading.MatchString(string(method.Name())) {
-				continue
-			}
-			paths[Procedure(method)] = true
-			rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
-			if path := cmp.Or(rule.GetPost(), rule.GetGet()); rule.GetPost() != "" || method.Input().Fields().ByName("area") != nil {
-				paths[path] = true
-			}
+	paths := map[string]bool{}
+	for method := range allMethods {
+		if !reading.MatchString(string(method.Name())) {
+			continue
+		}
+		paths[Procedure(method)] = true
+		rule := proto.GetExtension(method.Options(), annotations.E_Http).(*annotations.HttpRule)
+		if path := cmp.Or(rule.GetPost(), rule.GetGet()); rule.GetPost() != "" || method.Input().Fields().ByName("area") != nil {
+			paths[path] = true
 		}
 	}
 	return paths
 }()
+
+func allMethods(yield func(protoreflect.MethodDescriptor) bool) {
+	for _, name := range services {
+		service, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+		methods := service.(protoreflect.ServiceDescriptor).Methods()
+		for i := range methods.Len() {
+			if !yield(methods.Get(i)) {
+				return
+			}
+		}
+	}
+}
+
+// learnChanges lets a port that has no doors for changes audit those that it refuses by itself.
+func (p *Port) learnChanges() {
+	for method := range allMethods {
+		name := string(method.Name())
+		if reading.MatchString(name) || strings.HasPrefix(name, "Send") {
+			continue
+		}
+		change := &door{method: name, need: security.Admin}
+		verb, template := routeOf(method)
+		for _, prefix := range []string{"", apiv1.RegionURL("", "{region}")} {
+			p.changes.add(change, http.MethodPost, prefix+Procedure(method))
+			p.changes.add(change, verb, prefix+template)
+		}
+	}
+}
