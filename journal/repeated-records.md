@@ -62,3 +62,7 @@ All marks lie in one log for `--max-age`, so many files of just under 50,000 eve
 
 A topic's events can't be marked: at 500,000 records a second that would be 1.8 billion pages an hour. So `send` asks for the statement that a second topic needs, `--distinct-from offsets`, whenever a topic is read by offset and the token can see that.
 The reverse order stays an assumption. A source knows nothing of the records to come, so it could only stop after any file at all, as after the tutorial's.
+
+## The marks' budget
+
+It was measured later: six files of 40,000 events used up a client's share on nodes of 4 GiB. [OUT6-1](bugs/OUT6-1-marks-use-up-a-senders-identities.md) has the allowance that now bounds them.

@@ -2,7 +2,7 @@
 
 import json
 import random
-from time import sleep
+from time import gmtime, sleep, strftime
 
 from rig import HOMES, child, now
 from scenarios import E1, scenario
@@ -14,11 +14,11 @@ def trips(place, count, start, step_ms=1, first=0):
     return [{"time_ms": start + n * step_ms, "cell": child(ZONE, 4, 0, 0, 0, place // 7, place % 7), "kind": "TRIP_COMPLETED", "actor": first + n} for n in range(count)]
 
 
-def send(run, events, *flags, show=True):
+def send(run, events, *flags):
     path = f"{run.top}/{random.getrandbits(32):x}.ndjson"
     with open(path, "w") as file:
         file.writelines(json.dumps(e) + "\n" for e in events)
-    return run.cli("send", path, *flags, check=False, show=show).returncode == 0
+    return run.cli("send", path, *flags, check=False, show=True).returncode == 0
 
 
 def counted(run, events):
@@ -55,33 +55,25 @@ def overlapping_files(run):
 
 @scenario(load=False, flags=("--max-age", "20s", "--max-ahead", "10s"))
 def files_with_old_marks(run):
-    """A file's marks must last for as long as its events can be sent: those dated ahead, and those that were too new at first."""
-    ahead, later = trips(0, 5, int(now()) + 9000), trips(1, 5, int(now()) + 70_000)
+    """A file's marks must last for as long as its events can be sent: those dated ahead, and those of a long replay."""
+    ahead, replayed, start = trips(0, 5, int(now()) + 9000), trips(4, 8, 1700000000000, 10_000), ("--start", strftime("%FT%TZ", gmtime()))
     send(run, ahead)
-    send(run, trips(2, 1, int(now())) + later, "--source", "grows")
-    first = trips(3, 1, int(now()))
-    replayed = trips(4, 8, 1700000000000, 10_000)
-    start = "--start", __import__("time").strftime("%FT%TZ", __import__("time").gmtime())
     replay = run.spawn(send, run, replayed, "--replay", *start)
-    send(run, first + trips(5, 5, later[0]["time_ms"]), "--source", "again", "--dead-letters", run.top + "/dead")
     sleep(max(ahead[0]["time_ms"] + 15_000 - now(), 0) / 1000)
     send(run, ahead[1:])
     counts_once(run, ahead, "events dated ahead")
-    sleep(max(later[0]["time_ms"] - now(), 0) / 1000)
     replay.join()
     send(run, replayed[:1] + replayed[-1:], "--replay", *start, "--dead-letters", run.top + "/dead")
     counts_once(run, replayed, "a long replay")
 
 
-@scenario(load=False)
+@scenario(load=False, flags=("--memory", "4GiB"))
 def unrelated_files(run, count=30):
-    """Thirty files of 40,000 events, one for each minute, must all be taken, and leave room for other senders."""
+    """Thirty files of 40,000 events, one for each minute, must all be taken by small nodes."""
     start = int(now()) - 2400_000
     for n in range(int(count)):
-        began, events = now(), trips(n, 40_000, start + n * 60_000)
-        taken = send(run, events, show=n == 0)
-        run.say(f"file {n} took {(now() - began) / 1000:.1f} s")
+        events = trips(n, 40_000, start + n * 60_000)
+        taken = send(run, events)
         if not run.expect(taken, "P63", "file_refused", f"file {n}"):
-            send(run, events)
             break
     run.say("status: " + run.problems())

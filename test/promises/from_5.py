@@ -8,7 +8,16 @@ from time import sleep
 from go_client import COUNTED
 from price_lists import FINE_RULES, put_policy
 from rig import EAST, HOMES, HOT, REGIONS, SERVED, WEST, child, now
-from scenarios import E1, EASTS, W1, WESTS, earlier_release, install, scenario, terminate
+from scenarios import (
+    E1,
+    EASTS,
+    W1,
+    WESTS,
+    earlier_release,
+    install,
+    scenario,
+    terminate,
+)
 
 ZONES = list(HOMES)
 RULES = [{"areas": ZONES[:1], "max": 3.3, "step": 0.4, "smoothing": 0.5, "deadband": 0.2}, {"areas": ZONES[2:3], "target": "1.0 + riders_900 / 37.0"}]

@@ -62,22 +62,33 @@ func (f *footprint) since(t event.Millis) []spot {
 	return spots
 }
 
-// list divides the events of some spots, earliest first, into those that are marked one by one and the seconds of the others.
-// A large file lists only its first and last second, which it shares with its neighbours if a larger one was split.
-func (f *footprint) list(spots []spot) (listed []event.Event, unlisted map[second]int) {
-	unlisted = map[second]int{}
-	total := 0
+// listing is the events that are marked one by one, and the seconds of the others.
+type listing struct {
+	events   []event.Event
+	unlisted map[second]int
+}
+
+// list divides the events of some spots, which are earliest first. If there are over most, it lists only the first and last second,
+// which a file shares with its neighbours if a larger one was split. If those have over most too, it lists none.
+func (f *footprint) list(spots []spot, most int) listing {
+	all, total := map[second]int{}, 0
 	for _, s := range spots {
-		unlisted[s.second] += f.spots[s]
+		all[s.second] += f.spots[s]
 		total += f.spots[s]
 	}
+	var listed []event.Event
+	unlisted := maps.Clone(all)
 	for _, e := range slices.Concat(f.head, f.tail) {
 		s := f.spotOf(e).second
-		if unlisted[s] > 0 && (total <= MaxListed || s.unix == spots[0].unix || s.unix == spots[len(spots)-1].unix) {
+		if unlisted[s] > 0 && (total <= most || s.unix == spots[0].unix || s.unix == spots[len(spots)-1].unix) {
 			listed = append(listed, e)
 			unlisted[s]--
 		}
 	}
 	maps.DeleteFunc(unlisted, func(_ second, left int) bool { return left == 0 })
-	return slices.DeleteFunc(listed, func(e event.Event) bool { return unlisted[f.spotOf(e).second] > 0 }), unlisted
+	listed = slices.DeleteFunc(listed, func(e event.Event) bool { return unlisted[f.spotOf(e).second] > 0 })
+	if len(listed) > most {
+		return listing{unlisted: all}
+	}
+	return listing{listed, unlisted}
 }

@@ -47,15 +47,14 @@ func (m marks) onEvent(e event.Event) stored.Claim {
 	return m.on("event", int64(e.Time), uint8(e.Kind), uint64(e.Cell), e.Actor, e.FareCents)
 }
 
-// leave marks the events of some spots, which are earliest first.
-func (m marks) leave(ctx context.Context, c stored.Cluster, f *footprint, spots []spot) error {
-	listed, unlisted := f.list(spots)
+// leave marks the events of some spots.
+func (m marks) leave(ctx context.Context, c stored.Cluster, spots []spot, l listing) error {
 	claims := distinctClaims(spots, m.onMinute)
 	claims = append(claims, distinctClaims(spots, m.onSecond)...)
-	for s := range unlisted {
+	for s := range l.unlisted {
 		claims = append(claims, m.onUnlisted(spot{second: s}))
 	}
-	for _, e := range listed {
+	for _, e := range l.events {
 		claims = append(claims, m.onEvent(e))
 	}
 	storing, ctx := errgroup.WithContext(ctx)

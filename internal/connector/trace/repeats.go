@@ -49,7 +49,7 @@ func (r *Repeated) Error() string {
 	}
 	if r.Unlisted {
 		return fmt.Sprintf("line %d may have been sent already, and could count twice: a file under %s has events of the same kind, second and zone, "+
-			"and with over %d it is too large to compare them one by one", r.Line, under, MaxListed)
+			"and was too large to be compared one by one", r.Line, under)
 	}
 	return fmt.Sprintf("line %d has already been sent, or is being sent, in a file under %s, and would count twice", r.Line, under)
 }
@@ -268,7 +268,11 @@ func (r *repeats) claim(ctx context.Context) error {
 // announce leaves the run's marks in both regions, and returns clients that see all the marks from before then.
 func (r *repeats) announce(ctx context.Context) (sides []stored.Cluster, err error) {
 	sides = []stored.Cluster{r.cluster}
-	if err := r.leaveMarks(ctx, r.cluster); err != nil {
+	listed, err := listWithinAllowance(ctx, r.cluster, r.survey.footprint, r.spots)
+	if err != nil {
+		return sides, err
+	}
+	if err := r.leaveMarks(ctx, r.cluster, listed); err != nil {
 		return sides, err
 	}
 	err = r.arrive(ctx, func(arrival []stored.Claim) error {
@@ -280,7 +284,7 @@ func (r *repeats) announce(ctx context.Context) (sides []stored.Cluster, err err
 			return err
 		}
 		for sides = met; inCut && len(met) > 0; met = met[1:] {
-			if err := r.leaveMarks(ctx, met[0]); err != nil {
+			if err := r.leaveMarks(ctx, met[0], listed); err != nil {
 				return err
 			} else if err := stored.Store(ctx, met[0], arrival...); err != nil {
 				return err
@@ -291,9 +295,9 @@ func (r *repeats) announce(ctx context.Context) (sides []stored.Cluster, err err
 	return sides, err
 }
 
-func (r *repeats) leaveMarks(ctx context.Context, c stored.Cluster) error {
+func (r *repeats) leaveMarks(ctx context.Context, c stored.Cluster, listed listing) error {
 	for _, owner := range []string{r.run.owner(), r.run.class()} {
-		if err := r.marksOf(owner).leave(ctx, c, r.survey.footprint, r.spots); err != nil {
+		if err := r.marksOf(owner).leave(ctx, c, r.spots, listed); err != nil {
 			return err
 		}
 	}

@@ -171,3 +171,23 @@ func TestOnlyTwoChosenSourcesMayShareRecords(t *testing.T) {
 		t.Errorf("one of its lines, without a --source: got %v", err)
 	}
 }
+
+func TestManyFilesLeaveFewMarksAndAreStillFound(t *testing.T) {
+	const files, n = 12, 20_050 // so each shares a second with the next
+	cluster, pages := new(region), 0
+	for i := range files {
+		must(0, admit(t, runOf(t, cluster, "", rides(i*n, (i+1)*n))))
+		cluster.time += 100 * arrivalPeriod
+	}
+	for range cluster.pages.Range {
+		pages++
+	}
+	if pages > 300_000 {
+		t.Errorf("%d events left %d pages", files*n, pages)
+	}
+	for i := range files {
+		if err := runOf(t, cluster, "", rides(i*n+n/2, i*n+n/2+1)).look(t.Context()); !isRepeated(err) {
+			t.Errorf("a line of file %d: got %v", i, err)
+		}
+	}
+}
