@@ -8,7 +8,7 @@ So no rule is written twice, and `twinsurge edge` can pass a call on with a plai
 
 Handlers of grpc-go's own for the busy methods were not built. By the profiles below they would save connect-go's part, about a tenth of a unary call and less on a stream, and would need every rule again.
 
-**Not shown: the full load on 10 cores.** Only four cores of a machine with a load average of 70 to 240 were to be had.
+**Not shown: the full load on 10 cores.** Only four cores of a machine with a load average of 70 to 240 were to be had. At scale 0.3, with the nodes on three of them and the load on one, neither the old build nor the new settled.
 
 ## What each change gains
 
