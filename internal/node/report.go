@@ -24,7 +24,7 @@ import (
 func (n *node) report() (*apiv1.NodeStatus, []*apiv1.ShardStatus, []*apiv1.RangeCopy) {
 	status := &apiv1.NodeStatus{Cores: uint32(math.Ceil(n.allowedCores())), CpuSeconds: cores.Used().Seconds(), SampledMs: int64(n.clock.Now()),
 		WanSentBytes: n.wan.sent.Load(), Messages: n.mesh.Messages(), DiskUsedBytes: n.disk.used(n.Dir, n.clock.Uptime()),
-		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.machine.busy(n.clock.Uptime()),
+		DiskStalledMs: n.stalls.stalled().Milliseconds(), MachineBusy: n.meter.Busy(),
 		SlowSyncMs: n.stalls.slowSyncs().Milliseconds(), RunDelayMs: n.delays.Mean().Milliseconds(), Streams: uint32(n.gateway.Streams())}
 	status.ReadUrl = n.readPortURL
 	status.UnreadCredentials = n.credentials.Unread()
@@ -70,39 +70,6 @@ func (n *node) busy(meter *cores.Meter) actor.Busy {
 		}
 		return meter.Busy()
 	}
-}
-
-// machineMeter measures all the machine's cores. Time that the kernel, another
-// program or another tenant of the host has taken is as gone as the node's own.
-type machineMeter struct {
-	mu          sync.Mutex
-	at          time.Duration
-	idle, taken float64
-	share       float64
-}
-
-func (m *machineMeter) busy(now time.Duration) float64 {
-	const every = 1500 * time.Millisecond
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if now-m.at < every {
-		return m.share
-	}
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	stat, err := proc.Stat()
-	if err != nil {
-		return 0
-	}
-	cpu := stat.CPUTotal
-	idle, taken := cpu.Idle+cpu.Iowait, cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal
-	if all := idle - m.idle + taken - m.taken; m.at > 0 && all > 0 {
-		m.share = (taken - m.taken) / all
-	}
-	m.at, m.idle, m.taken = now, idle, taken
-	return m.share
 }
 
 // diskMeter measures a directory now and then, in the background.

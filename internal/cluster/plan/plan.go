@@ -119,6 +119,12 @@ func (p *Plan) Member(name string) (Member, bool) {
 	return p.Members[i], true
 }
 
+// Moving reports whether any log or range is on its way to other nodes.
+func (p *Plan) Moving() bool {
+	return slices.ContainsFunc(p.Shards, func(s Shard) bool { return len(s.Leaving) > 0 }) ||
+		slices.ContainsFunc(p.Ranges, func(g Range) bool { return g.Goal != nil })
+}
+
 // OpenShards returns how many logs are known to take events.
 func (p *Plan) OpenShards() int { return len(p.Shards) - p.Adding }
 

@@ -77,7 +77,7 @@ func (r *round) balance(t tier) {
 func (r *round) newBalancer(t tier) *balancer {
 	b := &balancer{tier: t, round: r, load: make([]float64, len(r.nodes)), held: make([][]*group, len(r.nodes)),
 		lightest: slices.Clone(r.open), gap: wideGap, run: r.run(), affinity: r.newAffinity(t)}
-	if r.current.Version == 0 || r.rerated || moving(r.current) || r.window.busy {
+	if r.current.Version == 0 || r.rerated || r.current.Moving() || r.window.busy {
 		b.gap = narrowGap
 	}
 	var total, others, cores, places float64

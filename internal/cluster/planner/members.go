@@ -60,6 +60,7 @@ func (pl *Planner) newRound(current *plan.Plan, now time.Duration) *round {
 		}
 	}
 	r.rankByNumber()
+	r.noteFounders()
 	r.judgeLag()
 	r.judgeSlowness()
 	r.inOutage = r.outage()
@@ -297,7 +298,7 @@ func (r *round) settled() bool {
 			return false
 		}
 	}
-	return !moving(r.current) && !r.copying && !r.deferred
+	return !r.current.Moving() && !r.copying && !r.deferred
 }
 
 // arriving reports whether the node has a replica that is not yet of use. Such

@@ -134,7 +134,7 @@ func (w *region) step() {
 
 func (w *region) reportsNow(machine int) bool {
 	pace := Pace(len(w.machines))
-	return !w.staggered || moving(w.plan) || (int(w.now/pace)+2*machine)%int(Interval(len(w.machines))/pace) == 0
+	return !w.staggered || w.plan.Moving() || (int(w.now/pace)+2*machine)%int(Interval(len(w.machines))/pace) == 0
 }
 
 func (w *region) report(m *machine) Report {

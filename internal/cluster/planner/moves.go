@@ -8,11 +8,6 @@ import (
 	"github.com/twinsurge/twinsurge/internal/cluster/plan"
 )
 
-func moving(p *plan.Plan) bool {
-	return slices.ContainsFunc(p.Shards, func(s plan.Shard) bool { return len(s.Leaving) > 0 }) ||
-		slices.ContainsFunc(p.Ranges, func(g plan.Range) bool { return g.Goal != nil })
-}
-
 // Moves describes the moves in progress.
 func Moves(p *plan.Plan) []string {
 	list := func(names []string) string { return strings.Join(names, ", ") }

@@ -39,7 +39,7 @@ func (r *round) place() {
 		r.balance(leaders)
 	}
 	r.placeRanges(ranges, shards, r.duties(shards, leaderSlack))
-	if !moving(r.current) && !anyChanged(shards) && !anyChanged(ranges) {
+	if !r.current.Moving() && !anyChanged(shards) && !anyChanged(ranges) {
 		r.balance(leaders)
 	}
 

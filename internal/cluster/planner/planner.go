@@ -38,7 +38,7 @@ type Report struct {
 	Member   plan.Member // its name, addresses, domain and versions
 	Version  uint64      // of the plan that it was following; zero if it has none
 	Cores    int
-	Busy     float64 // the share of its machine's time that was not idle
+	Busy     float64 // the share of its cores' time that was not idle, whoever used it
 	Stopping bool    // it is about to stop for a while, and should lead nothing
 	// ReserveUsed is how much of its disk's reserve is taken: 0 while that is whole, and 1 once the disk is full.
 	ReserveUsed float64

@@ -34,6 +34,8 @@ type window struct {
 	deferring bool          // the last round had to leave a move for later
 	busy      bool          // moves have been made since the region was last settled
 	ordered   bool          // a node has been added or is being removed, and its moves are not over
+
+	founders map[string]bool // in a growth, the nodes that held the data when it began
 }
 
 // openWindow decides how much may begin in this round. Lag halves the window at each report, and admits only what an operator has ordered.
@@ -76,35 +78,27 @@ func (r *round) openWindow(groups []*group) {
 	}
 }
 
-// founders returns the nodes that publish ranges, if those are so few that most of the region must be new, and otherwise nil.
-func (r *round) founders() (founders []*node) {
-	const newcomersEach = 3
-	most := min(len(r.open), len(r.current.Ranges)) / (1 + newcomersEach)
-	for _, g := range r.current.Ranges {
-		if len(g.Replicas) == 0 {
-			return nil
-		}
-		if n := r.byName[g.Replicas[0]]; n != nil && n.open && !slices.Contains(founders, n) {
-			founders = append(founders, n)
-		}
-		if len(founders) > most {
-			return nil
-		}
+// noteFounders begins a growth: a change in which most nodes are new, and the few that hold everything must feed them all.
+// It lasts until the region has settled, since the founders stay the busiest nodes long after the newcomers have begun to serve.
+func (r *round) noteFounders() {
+	if r.window.founders != nil || r.current.Version == 0 {
+		return
 	}
-	return founders
+	if holders := holders(r.current); 2*len(holders) < min(len(r.open), len(r.current.Ranges)) {
+		r.window.founders = holders
+	}
 }
 
-// widestWindow is wholeWindow unless most nodes are new. Each new node that copies costs its sources messages
-// and calls, which can't give way to live traffic. So a few founders feed only as many as they have room for.
+// widestWindow is wholeWindow except in a growth. Each new node that copies costs its sources messages and calls,
+// which can't give way to live traffic. So the window is what the busiest founder has to spare.
 func (r *round) widestWindow() float64 {
-	founders := r.founders()
-	if founders == nil {
-		return wholeWindow
+	var busiest float64
+	for name := range r.window.founders {
+		if h := r.fresh(name); h != nil && h.Busy > busiest { // which a NaN is not
+			busiest = h.Busy
+		}
 	}
-	if spare := fullFrom - median(founders, func(n *node) float64 { return n.report.Busy }); spare > leastWindow { // which a NaN is not
-		return spare
-	}
-	return leastWindow
+	return max(wholeWindow*(1-busiest/fullFrom), leastWindow)
 }
 
 // admits lets a first placement through, which copies nothing, and a copy of what is on one disk, which can't wait.
@@ -139,5 +133,6 @@ func (r *round) closeWindow() {
 		w.size = leastWindow
 		w.busy = false
 		w.ordered = false
+		w.founders = nil
 	}
 }

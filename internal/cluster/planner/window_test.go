@@ -277,3 +277,33 @@ func TestTheFirstOfManyNewNodesOpensNoWideWindow(t *testing.T) {
 	}
 	w.settle(10 * time.Minute)
 }
+
+// The window once opened wholly, and the founders were marked, as soon as a quarter of the nodes had a lease.
+func TestBusyFoundersAreSparedUntilTheRegionHasSettled(t *testing.T) {
+	for _, joining := range []int{6, 45} {
+		w := newRegion(t, 3, 4, 128)
+		for _, m := range w.machines {
+			m.busy = 0.5
+		}
+		w.machines[name(2)].busy = 0.9
+		w.machines[name(1)].runDelay = 2 * Stalling
+		w.add(joining)
+		for w.step(); !w.settled; w.step() {
+			if moves := len(Moves(w.plan)); float64(moves) > 2*leastWindow*float64(w.cfg.Ranges) || w.onProbation() > 0 || w.now > time.Hour {
+				t.Fatalf("%d joined: at %v there are %d moves, and %d nodes on probation", joining, w.now, moves, w.onProbation())
+			}
+		}
+		if w.run(2 * time.Second); w.slowness(name(1)) != plan.Stalls {
+			t.Errorf("%d joined: a founder that still stalls is not marked", joining)
+		}
+	}
+}
+
+func TestIdleFoundersFeedAllNewNodesAtOnceAndASlowNewNodeIsMarked(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	w.add(45)
+	w.machines[name(20)].runDelay = 2 * Stalling
+	if most := w.mostMoves(time.Minute); most < w.cfg.Ranges*3/4 || w.slowness(name(20)) != plan.Stalls {
+		t.Errorf("%d moves at once, and the slow node's mark is %q", most, w.slowness(name(20)))
+	}
+}

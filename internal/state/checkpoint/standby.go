@@ -143,7 +143,8 @@ func (c *Manager) whyActive(h *holding) string {
 	case h.standby.beatsLeft == 0:
 		return "the publisher's heartbeats have stopped"
 	// In an overload every node is late, and waking would add to it. A node on probation wouldn't get the lease.
-	case h.standby.starved && !c.heartbeat.late && !c.unfit[self]:
+	// During moves a late publisher is feeding copies, and a replay would be one more.
+	case h.standby.starved && !c.heartbeat.late && !c.unfit[self] && !c.view.Local.Moving():
 		return "the publisher keeps being late"
 	case h.stuck.rebuiltFrom != 0:
 		return "the region is being rebuilt"

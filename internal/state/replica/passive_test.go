@@ -77,6 +77,22 @@ func TestOnlyATrustedStandbyWakesForALatePublisher(t *testing.T) {
 	}
 }
 
+func TestNoStandbyWakesForALatePublisherDuringMoves(t *testing.T) {
+	g := newRig(t)
+	g.restartPassive()()
+	placed := plan.Range{Replicas: []string{"b", "a"}}
+	moving := plan.Range{Replicas: []string{"b", "a"}, Keepers: []string{"c", "d"}, Goal: []string{"b", "a", "d"}}
+	g.Tell(addr(actor.Checkpoints), &plan.View{Local: &plan.Plan{Version: 2,
+		Members: []plan.Member{{Name: "a"}, {Name: "b"}}, Ranges: []plan.Range{placed, placed, moving}}})
+	g.Start(addr(actor.State).At("b"), func(env actor.Env) actor.Actor {
+		env.Send(addr(actor.Checkpoints), &checkpointpb.Heartbeat{Publishing: []uint32{0, 1, 2}, Late: true})
+		return g
+	})
+	if g.Run(300 * time.Millisecond); !g.host.passive(0) {
+		t.Errorf("it woke: %v", g.host.Status())
+	}
+}
+
 func TestATakeoverDoesNotGiveWayThoughItsRangeIsMoving(t *testing.T) {
 	g, id := newRig(t), cluster.RangeOf(stadium)
 	silence := g.restartPassive()
