@@ -500,7 +500,7 @@ type Rule struct {
 	UntilMs *int64 `protobuf:"varint,13,opt,name=until_ms,json=untilMs,proto3,oneof" json:"until_ms,omitempty"`
 	// Up to 64 bytes of text, which the rule's multipliers carry.
 	Label         *string     `protobuf:"bytes,14,opt,name=label,proto3,oneof" json:"label,omitempty"`
-	Switchback    *Switchback `protobuf:"bytes,15,opt,name=switchback,proto3" json:"switchback,omitempty"`
+	Switchback    *Switchback `protobuf:"bytes,15,opt,name=switchback,proto3,oneof" json:"switchback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,7 +1193,7 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06reason\x18\x14 \x01(\tR\x06reason\".\n" +
 	"\x0fLiftCapResponse\x12\x1b\n" +
-	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xba\x04\n" +
+	"\tcommit_ms\x18\x01 \x01(\x03R\bcommitMs\"\xce\x04\n" +
 	"\x04Rule\x12\x14\n" +
 	"\x05areas\x18\x01 \x03(\tR\x05areas\x12\x15\n" +
 	"\x03max\x18\x02 \x01(\x01H\x00R\x03max\x88\x01\x01\x12\x17\n" +
@@ -1210,10 +1210,10 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\afrom_ms\x18\f \x01(\x03H\bR\x06fromMs\x88\x01\x01\x12\x1e\n" +
 	"\buntil_ms\x18\r \x01(\x03H\tR\auntilMs\x88\x01\x01\x12\x19\n" +
 	"\x05label\x18\x0e \x01(\tH\n" +
-	"R\x05label\x88\x01\x01\x128\n" +
+	"R\x05label\x88\x01\x01\x12=\n" +
 	"\n" +
-	"switchback\x18\x0f \x01(\v2\x18.twinsurge.v1.SwitchbackR\n" +
-	"switchbackB\x06\n" +
+	"switchback\x18\x0f \x01(\v2\x18.twinsurge.v1.SwitchbackH\vR\n" +
+	"switchback\x88\x01\x01B\x06\n" +
 	"\x04_maxB\a\n" +
 	"\x05_stepB\n" +
 	"\n" +
@@ -1227,7 +1227,8 @@ const file_twinsurge_v1_pricing_proto_rawDesc = "" +
 	"\n" +
 	"\b_from_msB\v\n" +
 	"\t_until_msB\b\n" +
-	"\x06_label\"\xd9\x03\n" +
+	"\x06_labelB\r\n" +
+	"\v_switchback\"\xd9\x03\n" +
 	"\n" +
 	"Switchback\x12\x19\n" +
 	"\bevery_ms\x18\x01 \x01(\x03R\aeveryMs\x12\x12\n" +

@@ -198,6 +198,10 @@ var Bugs = []Bug{
 		"return p.RequestId == in.RequestId })", "return false })", "obeyed twice:"},
 	{"a product goes by the rules and caps of all", "policy/rule/book.go",
 		"if len(b.byProduct) > 0 {", "if false {", "(wrong terms|cap broken):"},
+	{"a read doesn't wait for an arm's lower max", "pricing/publisher/labels.go",
+		"return terms, min(", "terms = b.For(cell)\nreturn terms, max(", "wrong label:"},
+	{"a zone's new owner doesn't say which policy it follows", "pricing/board/following.go",
+		"(!s.Claims() || b.followed == [2]uint64{})", "true", "wrong label:"},
 }
 
 // A PackageBug is out of the simulator's reach, and too fine for chaos to catch every time. Some of a package's tests must catch it.

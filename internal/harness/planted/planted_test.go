@@ -14,12 +14,14 @@ import (
 
 const maxSeeds = "1000"
 
-const varied = "250000000"
+const varied, experiments = "250000000", "375000000"
 
 // firstSeeds has where to begin for a bug that takes caps, policies or products.
 var firstSeeds = map[string]string{
-	"a late copy of a policy is stored again":     varied,
-	"a product goes by the rules and caps of all": varied,
+	"a late copy of a policy is stored again":                varied,
+	"a product goes by the rules and caps of all":            varied,
+	"a read doesn't wait for an arm's lower max":             experiments,
+	"a zone's new owner doesn't say which policy it follows": experiments,
 }
 
 // scenarios has the script that must catch a bug which random seeds seldom reach.

@@ -16,6 +16,7 @@ export function cellPanel(cell, sights) {
       el("tr.price", el("td"), sights.map(({ price }) => el("td", headline(price)))),
       priced("its inputs", (p) => el(p.partial ? "span.bad" : "span", p.partial ? "partial" : "whole")),
       priced("previous", (p) => times(p.previous)),
+      ...(sights.some((sight) => sight.price?.label) ? [priced("label", (p) => p.label || "–")] : []),
       priced("demand / supply", (p) => `${count(+p.demand)} / ${count(+p.supply)}`),
       ...(sights.some(({ reading }) => reading?.free_drivers) ? [read("free drivers", (r) => count(+r.free_drivers))] : []),
       priced("owner", (p) => p.owner_node),

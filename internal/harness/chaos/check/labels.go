@@ -75,10 +75,11 @@ func (c *Checker) checkLabel(call *record.Call, got record.Multiplier) {
 		return
 	}
 	allowed := c.steering.allowed(call.End, func(h *change) bool { return c.binds(h, call, got) })
+	spared := slices.ContainsFunc(allowed, func(p *policyState) bool { return hundredths(got.Multiplier) <= p.termsAt(got.Cell, got.AsOfMS).max })
 	for _, p := range allowed {
 		t := p.termsAt(got.Cell, got.AsOfMS)
 		// A price may keep its own label above an arm's max only while a policy that spares it the drop is taking over.
-		if above := hundredths(got.Multiplier) > t.max; t.label == got.Label && (t.label == "" || !above) || got.PublishedLabel == nil && above && len(allowed) > 1 {
+		if above := hundredths(got.Multiplier) > t.max; t.label == got.Label && (t.label == "" || !above) || got.PublishedLabel == nil && above && spared {
 			return
 		}
 	}

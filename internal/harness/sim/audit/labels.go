@@ -42,10 +42,11 @@ func (s *Steering) checkLabel(got *board.Publication) error {
 	if binding == 0 {
 		allowed = append(allowed, new(Policy))
 	}
+	spared := slices.ContainsFunc(allowed, func(p *Policy) bool { return got.Value <= p.ruleOf(got.Cell, got.AsOf, s.Default).Max })
 	for _, p := range allowed {
 		t := p.ruleOf(got.Cell, got.AsOf, s.Default)
 		// A price may keep its own label above an arm's max only while a policy that spares it the drop is taking over.
-		if t.Label == LabelOf(got) && (t.Label == "" || got.Value <= t.Max) || got.Relabel == nil && got.Value > t.Max && len(allowed) > 1 {
+		if t.Label == LabelOf(got) && (t.Label == "" || got.Value <= t.Max) || got.Relabel == nil && got.Value > t.Max && spared {
 			return nil
 		}
 	}
