@@ -10,6 +10,7 @@ spec:
   selector: {app: twinsurge, region: east}
   ports:
     - {name: clients, port: 7600}
+    - {name: readers, port: 7603}
     - {name: peers, port: 7601}
     - {name: etcd, port: 7602}
 ---
@@ -78,6 +79,7 @@ spec:
             - --log-format=json
           ports:
             - {name: clients, containerPort: 7600}
+            - {name: readers, containerPort: 7603}
           # Readiness is strict, so a rollout waits until each node has its vote back.
           # There is no liveness probe: restarting nodes that are only slow can cost a log its majority.
           readinessProbe:

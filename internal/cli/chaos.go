@@ -41,6 +41,7 @@ The kinds of fault: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.StringSliceVar(&config.Faults, "faults", nil, "the kinds of fault to cause (default: all)")
 	flags.BoolVar(&config.Witness, "witness", false, "give the cluster a witness, and add the faults that need one")
 	flags.BoolVar(&config.Passive, "passive", false, "make standbys passive, as they are under a heavy load")
+	flags.BoolVar(&config.Edges, "edges", false, "send a share of all calls through a 'twinsurge edge' in each region")
 	flags.BoolVar(&config.DefaultRanges, "default-ranges", false, "keep neighbouring cells in one range, as a cluster does by default")
 	flags.DurationVar(&config.MaxAge, "max-age", 0, "the cluster's age limit (default: 1h; 40s in a run that names long_cut, or has time for it)")
 	flags.StringVar(&config.Dir, "dir", "", "keep the cluster, its logs and the record here, even if the run passes")

@@ -65,6 +65,8 @@ type Config struct {
 	// a temporary directory does, and is kept only if the run fails.
 	Dir    string
 	Binary string
+	// Edges sends a share of all calls through an edge in each region.
+	Edges bool
 	// Remote holds each region's URLs. If given, the run causes no faults.
 	Remote   [2][]string
 	Progress io.Writer
@@ -192,7 +194,15 @@ func (r *run) attack(ctx context.Context) error {
 	defer r.watchMachine()()
 	n := newNemesis(r, cluster)
 	r.clusterName = local.Remote(dir).Name()
-	r.prepare(localClockSlack, n.targets)
+	var edges []load.Node
+	if r.Edges {
+		serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		if edges, err = r.startEdges(serving, cluster); err != nil {
+			return err
+		}
+	}
+	r.prepare(localClockSlack, func() []load.Node { return append(n.targets(), edges...) })
 	defer n.watchAlarms()()
 	r.underLoad(ctx, n.rounds)
 	n.awaitComparison()

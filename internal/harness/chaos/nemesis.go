@@ -142,7 +142,7 @@ func newNemesis(r *run, cluster *local.Cluster) *nemesis {
 
 func (n *nemesis) targets() (nodes []load.Node) {
 	for _, node := range n.cluster.Nodes() {
-		nodes = append(nodes, load.Node{Name: node.Name, URL: node.URL, Region: slices.Index(record.Regions[:], node.Region)})
+		nodes = append(nodes, load.Node{Name: node.Name, URL: node.URL, ReadURL: node.ReadURL, Region: slices.Index(record.Regions[:], node.Region)})
 	}
 	return nodes
 }

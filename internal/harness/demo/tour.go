@@ -115,7 +115,7 @@ The traffic goes on until Ctrl-C. Your turn, at %[5]s or from another terminal:
   %[1]s cluster add --dir %[2]s --region west
   %[1]s compare --dir %[2]s
 
-`, program, d.dir, d.URLs(event.West.String())[0], d.Stadium(), consoleURL)
+`, program, d.dir, d.Node("west-1").ReadURL, d.Stadium(), consoleURL)
 	for range d.scenes(ctx, out, 5*time.Second) {
 	}
 }

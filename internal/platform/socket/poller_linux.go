@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,11 +32,14 @@ func (p *Poller) Close() { unix.Close(p.fd) }
 
 // Ready appends the IDs of connections that have input or have ended, and reports whether there may be more. It doesn't wait.
 func (p *Poller) Ready(ids []int32) (_ []int32, more bool) {
-	n, _ := unix.EpollWait(p.fd, p.events[:], 0)
-	for _, e := range p.events[:max(n, 0)] {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	if errno != 0 {
+		return ids, false
+	}
+	for _, e := range p.events[:n] {
 		ids = append(ids, e.Fd)
 	}
-	return ids, n == len(p.events)
+	return ids, int(n) == len(p.events)
 }
 
 // Loan is a connection that a Poller has taken from Go's. Until Return, neither its Read nor its Write waits.

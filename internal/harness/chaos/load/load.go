@@ -33,6 +33,7 @@ const (
 // A Node is where requests can go.
 type Node struct {
 	Name, URL string
+	ReadURL   string // empty unless its read port is known
 	Region    int
 }
 
@@ -97,6 +98,7 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 		l.work.Go(func() { l.steer(ctx, streaming, region, rand.New(rand.NewPCG(l.Seed, 200+uint64(region)))) })
 	}
 	l.startAreas(ctx, streaming)
+	l.work.Go(func() { l.crowds(ctx, streaming) })
 	if l.Steer {
 		l.startSignals(ctx, streaming)
 	}
