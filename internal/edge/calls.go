@@ -5,14 +5,17 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/api/v1/apiv1connect"
+	"github.com/twinsurge/twinsurge/internal/admission"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 func newClient(via http.RoundTripper, url string) apiv1connect.SurgeClient {
@@ -23,11 +26,15 @@ func newClient(via http.RoundTripper, url string) apiv1connect.SurgeClient {
 func callAlone[Req, Res any](ctx context.Context, e *Edge, why errand, req *Req,
 	method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error)) (*Res, error) {
 	v := transport.VisitOf(ctx)
-	if refused := e.calls.Take(v.Client, 1); refused != nil {
+	calls := e.reads
+	if _, isSend := any(req).(*apiv1.SendRequest); isSend {
+		calls = e.sends
+	}
+	v.ReleasePermit()
+	if refused := awaitPlace(calls, v.Client); refused != nil {
 		return nil, refused
 	}
-	defer e.calls.Give(v.Client, 1)
-	v.ReleasePermit()
+	defer calls.Give(v.Client, 1)
 	why.authorization, why.address = v.Authorization(), v.Address()
 	request := connect.NewRequest(req)
 	if v.Gathered {
@@ -40,6 +47,16 @@ func callAlone[Req, Res any](ctx context.Context, e *Edge, why errand, req *Req,
 		return nil, refusalOf(err)
 	}
 	return res.Msg, nil
+}
+
+// awaitPlace lets a client with too many calls wait for a while. A prompt refusal would only bring it back.
+func awaitPlace(calls *admission.Budget, client admission.Client) (refused *refusal.Error) {
+	const patience = timing.Silence * 3 / 4
+	for start := time.Now(); ; time.Sleep(timing.Beat) {
+		if refused = calls.Take(client, 1); refused == nil || time.Since(start) >= patience {
+			return refused
+		}
+	}
 }
 
 // refusalOf returns a node's refusal in the form that makes the port give the same one.
@@ -63,12 +80,17 @@ func (e *Edge) getRoutes(ctx context.Context, req *apiv1.GetRoutesRequest) (*api
 }
 
 // send has been packed by the port. It goes to the leader of its first batch's log, and never to the other region.
+// If that node is lost, another gets the same events, which the log counts once.
 func (e *Edge) send(ctx context.Context, req *apiv1.SendRequest) (*apiv1.SendResponse, error) {
-	var why errand
+	why := errand{repeatable: true, lost: new(atomic.Bool)}
 	if len(req.Batches) > 0 {
 		why.preferred = e.nodes.table.Load().leaders(req.Batches[0])
 	}
-	return callAlone(ctx, e, why, req, e.nodes.api.Send)
+	ack, err := callAlone(ctx, e, why, req, e.nodes.api.Send)
+	if err != nil && why.lost.Load() { // most refusals would promise that nothing was stored
+		return nil, refusal.New(refusal.Unavailable, "the edge lost a node that had the events, so they may or may not be stored (then: %v): send them again", err)
+	}
+	return ack, err
 }
 
 // readCells leaves it to one node to ask the others, since all of an answer's windows end at the same second.

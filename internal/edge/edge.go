@@ -37,8 +37,8 @@ import (
 const (
 	// requestBytes is the memory that requests may hold, as at a node.
 	requestBytes = 256 << 20
-	// maxCalls bounds the calls and streams that callers have to themselves. Each takes a connection to a node.
-	maxCalls = 4096
+	// These bound the calls that callers have to themselves, since each takes a connection to a node. One client may have half.
+	maxReads, maxSends, maxPassedThrough = 256, 2048, 4096
 )
 
 // Config describes an edge.
@@ -63,8 +63,9 @@ type Config struct {
 type Edge struct {
 	Config
 	nodes *nodes
-	calls *admission.Budget
 	zones zoneOwners
+
+	reads, sends, passedThrough *admission.Budget
 
 	port    *transport.Port
 	handler http.Handler
@@ -75,7 +76,8 @@ type Edge struct {
 
 // New returns an edge once it has the region's routes. It keeps them current until Serve returns.
 func New(ctx context.Context, c Config) (*Edge, error) {
-	e := &Edge{Config: c, nodes: newNodes(c), calls: admission.NewBudget("calls through the edge", int64(min(maxCalls, admission.MaxOpenFiles()/5)))}
+	e := &Edge{Config: c, nodes: newNodes(c), reads: callBudget("reads", maxReads), sends: callBudget("sends", maxSends),
+		passedThrough: callBudget("other calls", maxPassedThrough)}
 	if err := e.nodes.learnRoutes(ctx); err != nil {
 		e.nodes.close()
 		return nil, err
@@ -83,6 +85,10 @@ func New(ctx context.Context, c Config) (*Edge, error) {
 	e.stopping, e.stop = context.WithCancel(context.Background())
 	e.openPort()
 	return e, nil
+}
+
+func callBudget(kind string, most int) *admission.Budget {
+	return admission.NewBudget(kind+" through the edge", int64(min(most, admission.MaxOpenFiles()/8)))
 }
 
 func (e *Edge) openPort() {

@@ -26,8 +26,10 @@ type errand struct {
 	authorization string
 	address       admission.Client // empty for a call that callers share, or the edge's own
 	preferred     []*node
-	// repeatable says that the request changes nothing. Any other goes to a second node only if it can't have reached the first.
+	// repeatable says that the request may be made twice. Any other goes to a second node only if it can't have reached the first.
 	repeatable bool
+	// lost, unless nil, is set once a node that may have had the request has failed to answer.
+	lost *atomic.Bool
 	// passedThrough says that the headers are the caller's own.
 	passedThrough bool
 }
@@ -53,9 +55,12 @@ func (ns *nodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	var failure error
 	for i, n := range candidates {
 		answer, reached, err := ns.try(n, r)
-		if err == nil && repeatable && i < len(candidates)-1 && starting(answer) {
+		if err == nil && repeatable && e.lost == nil && i < len(candidates)-1 && starting(answer) {
 			discard(answer)
 			continue
+		}
+		if err != nil && reached && e.lost != nil {
+			e.lost.Store(true)
 		}
 		if err == nil || r.Context().Err() != nil {
 			return answer, err
@@ -63,7 +68,7 @@ func (ns *nodes) RoundTrip(r *http.Request) (*http.Response, error) {
 		n.Doubt()
 		failure = fmt.Errorf("%s: %w", n.url, err)
 		if reached && !repeatable {
-			return nil, refusal.New(refusal.Unavailable, "the edge lost its node (%v), so the call may or may not have taken effect, and events may or may not be stored: send it again", failure)
+			return nil, refusal.New(refusal.Unavailable, "the edge lost its node (%v), so the call may or may not have taken effect: check, or make it again", failure)
 		}
 	}
 	return nil, refusal.New(refusal.Unavailable, "the edge can reach no node of %v (%v): try again, or go to the other region", ns.Region, failure)

@@ -15,11 +15,11 @@ import (
 // passThrough takes a call that the edge doesn't serve to a node, with its caller's own headers, and gives back the node's answer.
 func (e *Edge) passThrough(w http.ResponseWriter, r *http.Request) {
 	client, _ := e.port.ClientOf(r) // a stranger is known by its address, and the node refuses and audits its call
-	if refused := e.calls.Take(client, 1); refused != nil {
+	if refused := e.passedThrough.Take(client, 1); refused != nil {
 		transport.Refuse(w, r, refused)
 		return
 	}
-	defer e.calls.Give(client, 1)
+	defer e.passedThrough.Give(client, 1)
 	why := errand{address: admission.Address(r.RemoteAddr), repeatable: r.Method == http.MethodGet, passedThrough: true}
 	ctx, cancel := context.WithCancel(why.in(r.Context()))
 	defer cancel()
