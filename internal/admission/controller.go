@@ -75,6 +75,7 @@ type Controller struct {
 
 	// These follow the turns. The times are of the last turn, and of the last in which reads were waiting, reads were refused, and events were behind.
 	turnedAt, queuedAt, refusedAt, behindAt time.Time
+	dueAt                                   time.Time // of the next turn, if the last one asked for it
 	readLimit                               float64
 }
 

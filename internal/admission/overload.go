@@ -10,7 +10,7 @@ import (
 const (
 	// The cores are full from fullShare. With more room than that, a delay is the host's doing, and refusing work wouldn't shorten it.
 	fullShare = 0.8
-	// The cores aren't measured on a node that has hardly any reads, while nothing waits longer than calmDelay.
+	// A node is calm while nothing waits longer than calmDelay. If it also has hardly any reads, its cores aren't measured.
 	calmDelay = 3 * time.Millisecond
 	// A node starves while its cores are full and a goroutine waits longer than starvedDelay to run, in overloadSamples in a row. One stall is not that.
 	starvedDelay    = 20 * time.Millisecond
@@ -90,7 +90,7 @@ func (c *Controller) Observe(s Sample) {
 }
 
 func (c *Controller) judge(now time.Time) {
-	c.overloaded.Store(c.starved >= overloadSamples || c.flooded(now) || c.writeLimit.binding())
+	c.overloaded.Store(c.starved >= overloadSamples || now.Sub(c.refusedAt) < settling || c.writeLimit.binding())
 }
 
 // askForTurn has turn called, unless it is about to be.
@@ -117,10 +117,13 @@ func (c *Controller) turn() {
 	}
 	switch c.judge(now); {
 	case c.readLimit == 0 && c.reads.hungry():
+		c.dueAt = now
 		c.Sensors.Probe(0, c.turn)
 	case c.readLimit > 0 || limit > 0 || c.flooded(now):
+		c.dueAt = now.Add(pacedGap)
 		c.Sensors.Probe(pacedGap, c.turn)
 	default:
+		c.dueAt = time.Time{}
 		if c.turning.Store(false); c.reads.hungry() { // a read has come since
 			c.askForTurn()
 		}

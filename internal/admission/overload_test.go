@@ -219,7 +219,7 @@ func TestTheStartOfAFloodOfReadsLeavesTheNodeOnTime(t *testing.T) {
 	})
 }
 
-func TestANeighbourThatStarvesANodeCostsItOnlyTheReadsBeyondTheirShare(t *testing.T) {
+func TestANeighbourThatStarvesANodeCostsItsOrdinaryReadsOnlyOnceEventsLag(t *testing.T) {
 	const seconds = 10
 	for perSecond, beyond := range map[int]bool{500: false, 5000: true} {
 		for _, lagging := range []bool{false, true} {
@@ -231,7 +231,7 @@ func TestANeighbourThatStarvesANodeCostsItOnlyTheReadsBeyondTheirShare(t *testin
 				m.lagging.Store(lagging)
 				reads := m.ask(smallReader, 0, perSecond, seconds, nil)
 				m.requests.Wait()
-				if refused := int(reads.refused.Load()); !beyond && refused > 0 || beyond && refused < perSecond*seconds/2 {
+				if refused := int(reads.refused.Load()); !beyond && !lagging && refused > 0 || (beyond || lagging) && refused < perSecond*seconds/2 {
 					t.Errorf("with lagging %t, %d of %d reads were refused", lagging, refused, perSecond*seconds)
 				}
 			})

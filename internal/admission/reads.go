@@ -10,15 +10,18 @@ import (
 
 // The limits on reads are fixed. journal/fixed-shares.md has the runs that chose them.
 const (
-	// Reads are sure of a share of the node's CPU time: roomyShare while its cores have room, readShare once
-	// they are full, and floodShare while reads are also being refused.
-	roomyShare, readShare, floodShare = 0.8, 0.35, 0.05
+	// Reads are sure of a share of the node's CPU time: roomyShare while its cores have room, and readShare once they are full.
+	// It is then behindShare while the ranges lag or a commit has taken stuckCommit, and floodShare in a flood.
+	roomyShare, readShare, behindShare, floodShare = 0.8, 0.35, 0.15, 0.05
+	stuckCommit                                    = time.Duration(timing.Lagging) * time.Millisecond
+	// A flood lasts until no read has been refused for floodSpan. Clients that were told to wait are back by then.
+	floodSpan = 3 * time.Second
 	// A node is taken to use at least leastUsed cores.
 	leastUsed = 0.1
 	// Beyond their share, reads may start turnWork on each core, and then wait until the node's other work has had a turn.
 	turnWork = time.Millisecond / 2
-	// They get nothing beyond it while the cores are full and events are behind, nor for catchUp after.
-	// Events are behind once the ranges lag, or a log has taken lateCommit to store some.
+	// On full cores they get nothing beyond it after a turn in which that work took over calmDelay, nor for catchUp after events were late.
+	// Events are late once the ranges lag, or a commit has taken lateCommit.
 	lateCommit, catchUp = timing.Beat, timing.Poll
 	// A flood would keep commits that late for good, so it gives way sooner.
 	floodLateCommit = lateCommit / 2
@@ -26,18 +29,23 @@ const (
 
 // readAllowance returns what reads may do in the turn that begins now, a period after the last. The caller holds mu.
 func (c *Controller) readAllowance(now time.Time, period time.Duration) allowance {
-	flooded, share, late := c.flooded(now), roomyShare, lateCommit
-	if c.full && flooded {
+	flooded, commit := c.flooded(now), c.commits.longestWait(now)
+	share, late := readShare, lateCommit
+	switch {
+	case !c.full:
+		share = roomyShare
+	case flooded:
 		share, late = floodShare, floodLateCommit
-	} else if c.full {
-		share = readShare
+	case c.lagging || commit >= stuckCommit:
+		share = behindShare
+	}
+	if c.lagging || commit >= late {
+		c.behindAt = now
 	}
 	rate, extra := share*max(c.used, leastUsed), time.Duration(c.cores)*turnWork
 	a := allowance{rate: rate, earned: worth(rate, period), most: worth(rate, max(period, timing.Beat)) + extra, newestFirst: flooded}
-	if c.lagging || c.commits.longestWait(now) >= late {
-		c.behindAt = now
-	}
-	if c.full && now.Sub(c.behindAt) <= catchUp {
+	slowTurn := !c.dueAt.IsZero() && now.Sub(c.dueAt) > calmDelay
+	if c.full && (slowTurn || now.Sub(c.behindAt) <= catchUp) {
 		c.readLimit = rate
 	} else {
 		c.readLimit = 0
@@ -47,7 +55,7 @@ func (c *Controller) readAllowance(now time.Time, period time.Duration) allowanc
 }
 
 // flooded reports whether a read has lately been refused. The caller holds mu.
-func (c *Controller) flooded(now time.Time) bool { return now.Sub(c.refusedAt) < settling }
+func (c *Controller) flooded(now time.Time) bool { return now.Sub(c.refusedAt) < floodSpan }
 
 // commits holds the times at which this node's logs were given the events that they have yet to answer for.
 type commits struct {

@@ -25,7 +25,7 @@ func (p *Port) newMeters() meters {
 	gauge("twinsurge_requests_limit_bytes", "The memory that requests may hold. One client may hold half of it.", p.Admission.Memory.Limit)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_scheduling_delay_seconds", Help: "How long a goroutine waits to run."},
 		func() float64 { delay, _, _ := p.Admission.Limits(); return delay.Seconds() })
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 unless the cores are full and events are behind."},
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_read_limit_cores", Help: "The CPU that reads are held to, by an estimate of their cost. 0 unless the cores are full and other work is waiting."},
 		func() float64 { _, reads, _ := p.Admission.Limits(); return reads })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "twinsurge_write_limit_cores", Help: "The same for writes, which are limited only after reads."},
 		func() float64 { _, _, writes := p.Admission.Limits(); return writes })
