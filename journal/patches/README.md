@@ -24,3 +24,4 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [frames-in-own-memory](frames-in-own-memory.patch) | cdbf3203 | A long message points into its frame, and is not copied out of it. No gain showed in a cluster | [wasted-work](../wasted-work.md#copies-of-entries) |
 | [poll-busy-sockets](poll-busy-sockets.patch) | 1cce4d20 | Every socket is read on a timer. It is only a trial, and saved a fifth with two threads and nothing with one | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
 | [read-on-the-beat](read-on-the-beat.patch) | f9e3b135 | A stream whose reads join batches is read just before each batch. No gain showed | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
+| [gateway-hedges-to-the-twin](gateway-hedges-to-the-twin.patch) | 3039a7c0 | A gateway asks the twin for a publisher that is late but answers probes. Wide reads' p99 was 1,075, 954 and 518 ms with it, and 382, 960 and 646 without | [one-slow-node](../one-slow-node.md#reads-from-the-other-region) |
