@@ -22,6 +22,8 @@ At scale 0.05, with the limit at 14 MiB, a cut of 90 s stopped ranges on five of
 | A checkpoint for want of memory may follow the last after 1 s. A request for one is ignored while the range is being saved, or a needless small one would follow each | `TestRangesDoNotStopBetweenHurriedCheckpoints` |
 | From the warning on, a backlog gets only its guaranteed share | `TestABacklogWaitsForCheckpointsThatFallBehind`: 4.8 times real time before, and under 2 now |
 
+With all of this entry's changes, the same run stopped no range, and drained in 9.6 s against 23.6. The machine was quieter then, and both builds ignored commits' waits.
+
 Shortening the wait for every kind of early checkpoint failed two tests of copying and mending, so the others keep their 3 s.
 A wrong guess was that deleting the logs at the end of a drain stalls the disk. That has been paced for a long time.
 

@@ -21,43 +21,66 @@ const maxGathered = 32 << 20
 // This fails to compile unless the sum of all small tallies fits a count of gathering.histogram.
 const _ = uint32(2 * maxGathered / unsafe.Sizeof(layer.Small(0)) * layer.MaxSmall)
 
-// bySecond has a list for each of the wheel's seconds.
+// runBytes is what a second's list grows by.
+const runBytes = 512
+
+// bySecond has a list for each of the wheel's seconds. It cuts their runs from whole pages, and
+// uses them again: to take each from the arena would have a node's loaders queue for its lock.
 type bySecond[T ~uint32 | ~uint64] struct {
-	lists   [wheelSeconds]arena.List[T]
-	seconds []event.Second // those whose lists aren't empty
-	bytes   int64
+	open    [wheelSeconds][]T   // each list's last run
+	full    [wheelSeconds][][]T // and the others
+	seconds []event.Second      // those whose lists aren't empty
+	bytes   int64               // in the lists
+
+	pages arena.Pad[T]
+	spare [][]T
 }
 
 func (b *bySecond[T]) add(at event.Second, word T) {
-	list := &b.lists[uint64(at)%wheelSeconds]
-	if list.Full() {
+	run := &b.open[uint64(at)%wheelSeconds]
+	if len(*run) == cap(*run) {
 		b.extend(at)
 	}
-	list.Put(word)
+	*run = append(*run, word)
 }
 
 func (b *bySecond[T]) extend(at event.Second) {
-	list := &b.lists[uint64(at)%wheelSeconds]
-	before := list.Bytes()
-	if before == 0 {
+	i := uint64(at) % wheelSeconds
+	if b.open[i] == nil {
 		b.seconds = append(b.seconds, at)
+	} else {
+		b.full[i] = append(b.full[i], b.open[i])
 	}
-	list.Extend()
-	b.bytes += list.Bytes() - before
+	if len(b.spare) == 0 {
+		page := b.pages.AddPage()
+		b.spare = slices.AppendSeq(b.spare, slices.Chunk(page, len(page)*runBytes/arena.PageBytes))
+	}
+	last := len(b.spare) - 1
+	b.open[i], b.spare = b.spare[last][:0], b.spare[:last]
+	arena.PrefetchAll(b.open[i][:cap(b.open[i])])
+	b.bytes += runBytes
 }
 
-// drainAfter passes fn the list of each second that is later than last, and then frees the list.
-func (b *bySecond[T]) drainAfter(last event.Second, fn func(event.Second, *arena.List[T])) {
+// drainAfter passes fn the runs of each second that is later than last, and empties that list.
+func (b *bySecond[T]) drainAfter(last event.Second, fn func(at event.Second, runs [][]T)) {
 	b.seconds = slices.DeleteFunc(b.seconds, func(at event.Second) bool {
 		if at <= last {
 			return false
 		}
-		list := &b.lists[uint64(at)%wheelSeconds]
-		fn(at, list)
-		b.bytes -= list.Bytes()
-		list.Free()
+		i := uint64(at) % wheelSeconds
+		runs := append(b.full[i], b.open[i])
+		fn(at, runs)
+		b.spare = append(b.spare, runs...)
+		b.bytes -= int64(len(runs)) * runBytes
+		b.open[i], b.full[i] = nil, runs[:0]
 		return true
 	})
+}
+
+// free gives the pages back. Every list must be empty.
+func (b *bySecond[T]) free() {
+	b.pages.Free()
+	b.spare = b.spare[:0]
 }
 
 // gathering holds the tallies that have been read from pieces and are in no layer yet.
@@ -74,6 +97,13 @@ func (g *gathering) bytes() (total int64) {
 	return total
 }
 
+func (g *gathering) free() {
+	for f := range families {
+		g.small[f].free()
+		g.large[f].free()
+	}
+}
+
 // gather sorts a group's amounts by second.
 func (l *loader) gather(amounts *piece.Items) {
 	const uncounted = uint64(piece.Echo | piece.Cents)
@@ -85,11 +115,11 @@ func (l *loader) gather(amounts *piece.Items) {
 			l.gatherAny(slot, at, piece.Label(tags[i]), int64(values[i]))
 			continue
 		}
-		list := &small.lists[times[i]%wheelSeconds] // this is add, which is too long to be inlined
-		if list.Full() {
+		run := &small.open[times[i]%wheelSeconds] // this is add, which is too long to be inlined
+		if len(*run) == cap(*run) {
 			small.extend(at)
 		}
-		list.Put(layer.MakeSmall(uint32(slot)*event.Kinds+uint32(tags[i]%event.Kinds), uint32(values[i])))
+		*run = append(*run, layer.MakeSmall(uint32(slot)*event.Kinds+uint32(tags[i]%event.Kinds), uint32(values[i])))
 	}
 }
 
@@ -125,12 +155,12 @@ func (l *loader) sealAfter(last event.Second) {
 	defer scratches.Put(c)
 	for f := range family(families) {
 		places := f.places(len(l.live.cells.ids))
-		l.small[f].drainAfter(last, func(at event.Second, list *arena.List[layer.Small]) {
-			l.write(at, f, l.sumSmall(c, list, places))
+		l.small[f].drainAfter(last, func(at event.Second, runs [][]layer.Small) {
+			l.write(at, f, l.sumSmall(c, runs, places))
 		})
-		l.large[f].drainAfter(last, func(at event.Second, list *arena.List[uint64]) {
+		l.large[f].drainAfter(last, func(at event.Second, runs [][]uint64) {
 			c.tallies[0] = c.tallies[0][:0]
-			for words := range list.All {
+			for _, words := range runs {
 				for i := 0; i < len(words); i += 2 {
 					c.tallies[0] = append(c.tallies[0], layer.Tally{Place: uint32(words[i]), Amount: int64(words[i+1])})
 				}
@@ -141,9 +171,10 @@ func (l *loader) sealAfter(last event.Second) {
 }
 
 // sumSmall adds up a list's tallies, in order of place.
-func (g *gathering) sumSmall(c *scratch, list *arena.List[layer.Small], places int) []layer.Tally {
-	if c.tallies[0] = c.tallies[0][:0]; layer.Few(list.Len(), places) {
-		for some := range list.All {
+func (g *gathering) sumSmall(c *scratch, runs [][]layer.Small, places int) []layer.Tally {
+	n := (len(runs)-1)*len(runs[0]) + len(runs[len(runs)-1])
+	if c.tallies[0] = c.tallies[0][:0]; layer.Few(n, places) {
+		for _, some := range runs {
 			for _, t := range some {
 				c.tallies[0] = append(c.tallies[0], t.Tally())
 			}
@@ -151,10 +182,11 @@ func (g *gathering) sumSmall(c *scratch, list *arena.List[layer.Small], places i
 		return c.amounts.Sum(c.tallies[0], places)
 	}
 	g.histogram.Begin(places)
-	for some := range list.All {
+	for i, some := range runs {
+		arena.PrefetchAll(runs[min(i+1, len(runs)-1)])
 		g.histogram.Add(some)
 	}
-	c.tallies[0] = g.histogram.Drain(c.tallies[0], min(list.Len(), places))
+	c.tallies[0] = g.histogram.Drain(c.tallies[0], min(n, places))
 	return c.tallies[0]
 }
 

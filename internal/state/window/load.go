@@ -161,6 +161,7 @@ func newLoader(into *Range, giveWay func()) *loader {
 
 func (l *loader) release() {
 	l.seal() // after an error, so that the next load finds nothing gathered
+	l.gathering.free()
 	l.latest = l.latest[:0]
 	l.live, l.into, l.giveWay, l.reader = nil, nil, nil, piece.Reader{}
 	l.cells = l.cells[:0]

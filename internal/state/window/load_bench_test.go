@@ -4,8 +4,11 @@ package window_test
 
 import (
 	"context"
+	"flag"
 	"runtime/pprof"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +16,8 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/state/window"
 )
+
+var loaders = flag.Int("loaders", 1, "loads that BenchmarkLoad runs at once")
 
 // BenchmarkLoad loads one range with full windows. With this scale it is as busy as at the full load:
 //
@@ -23,20 +28,27 @@ func BenchmarkLoad(b *testing.B) {
 			s := shapes[max(0, slices.IndexFunc(shapes, func(s shape) bool { return s.name == name }))]
 			s.crowd /= 10
 			h := savedRange(b, newSeededTraffic(s, *scale, 1), name == "backdated")
-			var memory int64
+			var memory atomic.Int64
 			start := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 			pprof.Do(context.Background(), pprof.Labels("phase", "measured"), func(context.Context) {
 				for b.Loop() {
-					r, err := window.Load(h.checkpoint, h, window.Spans{History: 900}, func() {})
-					if err != nil {
-						b.Fatal(err)
+					var loads sync.WaitGroup
+					for range *loaders {
+						loads.Go(func() {
+							r, err := window.Load(h.checkpoint, h, window.Spans{History: 900}, func() {})
+							if err != nil {
+								b.Error(err)
+								return
+							}
+							memory.Store(r.MemoryBytes())
+							r.Close()
+						})
 					}
-					memory = r.MemoryBytes()
-					r.Close()
+					loads.Wait()
 				}
 			})
-			b.ReportMetric((cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-start).Seconds()*1000/float64(b.N), "cpu-ms")
-			b.ReportMetric(float64(memory)/1e6, "memory-MB")
+			b.ReportMetric((cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-start).Seconds()*1000/float64(b.N**loaders), "cpu-ms")
+			b.ReportMetric(float64(memory.Load())/1e6, "memory-MB")
 			b.ReportMetric(float64(h.written)/1e6, "disk-MB")
 		})
 	}
