@@ -27,25 +27,42 @@ func ShardOf(source string, seq uint64, founding int) Shard {
 }
 
 // MaxShards bounds a region's logs.
-const MaxShards = 64
+const MaxShards = 128
 
-// spreadMark ends in random letters, so that no name has it by accident, nor any that an earlier release has stored.
-const spreadMark = "shards-q7xk2vn9plw4"
+// The marks end in random letters, so that no name has one by accident, nor any that an earlier release has stored.
+// Version 5 took spreadMark after a number above narrowShards as no tag, and stored such names. So those numbers have wideMark.
+const (
+	spreadMark, narrowShards = "shards-q7xk2vn9plw4", 64
+	wideMark                 = "shards-m3zt8cr5hdj6"
+)
 
 // Spread returns the name of another source, whose pages are spread over so many shards.
 func Spread(source string, shards int) string {
-	return source + "~" + strconv.Itoa(shards) + spreadMark
+	mark := spreadMark
+	if shards > narrowShards {
+		mark = wideMark
+	}
+	return source + "~" + strconv.Itoa(shards) + mark
 }
 
-// SpreadOf returns the first number that Spread has put anywhere in a source's name, or zero.
+// SpreadOf returns the number that Spread has put anywhere in a source's name, or zero. Of several, it is the first
+// that is up to narrowShards, or else the first.
 func SpreadOf(source string) int {
-	before, _, marked := strings.Cut(source, spreadMark)
+	if shards := numberBefore(spreadMark, source, narrowShards); shards != 0 {
+		return shards
+	}
+	return numberBefore(wideMark, source, MaxShards)
+}
+
+// numberBefore returns the number between a tilde and the first such mark, or zero if there is none up to most.
+func numberBefore(mark, source string, most uint64) int {
+	before, _, marked := strings.Cut(source, mark)
 	if !marked {
 		return 0
 	}
 	tilde := strings.LastIndexByte(before, '~')
 	shards, err := strconv.ParseUint(before[tilde+1:], 10, 8)
-	if tilde < 0 || err != nil || shards > MaxShards {
+	if tilde < 0 || err != nil || shards > most {
 		return 0
 	}
 	return int(shards)
