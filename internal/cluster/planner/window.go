@@ -108,7 +108,9 @@ func (r *round) admits(g *group) bool {
 }
 
 // take asks for room to change a group's placement. A change that copies nothing only has to wait for lag to end.
+// In a growth it needs room too: it has a founder replay the logs, for a range that is about to leave.
 func (r *round) take(g *group, copies bool) bool {
+	copies = copies || r.window.founders != nil
 	if !r.admits(g) && (copies || r.lagging) {
 		r.deferred = true
 		return false

@@ -307,3 +307,21 @@ func TestIdleFoundersFeedAllNewNodesAtOnceAndASlowNewNodeIsMarked(t *testing.T) 
 		t.Errorf("%d moves at once, and the slow node's mark is %q", most, w.slowness(name(20)))
 	}
 }
+
+func TestBusyFoundersTradeNoLeasesAmongThemselves(t *testing.T) {
+	w := newRegion(t, 3, 4, 128)
+	for i := range w.rates {
+		w.rates[i] = 1000 + 13_000/float64(1+i)
+	}
+	w.noise = 0.2
+	w.run(time.Minute)
+	for _, m := range w.machines {
+		m.busy = 0.9
+	}
+	before := w.plan
+	w.add(45)
+	w.run(joinGrace)
+	if !slices.EqualFunc(before.Ranges, w.plan.Ranges, plan.Range.Equal) {
+		t.Errorf("ranges changed while nodes were still joining: %q", Moves(w.plan))
+	}
+}
