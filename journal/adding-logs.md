@@ -91,3 +91,10 @@ Twins that can't exchange, as when both have lost power, are still counted with 
 | 2 × 6 processes on three cores, 4 → 8 logs, at 40,000 events a second | 8 s. The p99 of acks was 80 ms, and of single reads 43. The recount was right. This run found the watermarks of zero |
 | The same, 4 → 12, while other jobs shared those cores | It was slow before the order, and collapsed once that was given: acks took up to 37 s, and the command timed out. The recount was right |
 | The same again, with the cores full of jobs at idle priority | 14 s. The oldest watermark was 1.7 s, and the recount was right. The p99 of acks was 403 ms, and of prices 3.0 s; both were worst in the last seconds, after the growth |
+
+## More than 64 logs
+
+The limit is now 128, since 100M events a second need about 100 logs. Raising the constant alone would have moved identities: version 5 took a tag with a number above 64 as no tag, and stored such names on the founding logs.
+So those numbers have another mark. A Go client of version 5 still writes the old one, and its sources then stay on the founding logs.
+
+`TestScale` with 100 logs on 24 nodes stayed healthy through a start, deaths and a rescale, with no watermark over 1 s old. Six real nodes on three shared cores added logs up to 72, and were then too busy to elect leaders.
