@@ -25,3 +25,5 @@ Each is a patch for `git apply`, on its base commit. All are trials, and many no
 | [poll-busy-sockets](poll-busy-sockets.patch) | 1cce4d20 | Every socket is read on a timer. It is only a trial, and saved a fifth with two threads and nothing with one | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
 | [read-on-the-beat](read-on-the-beat.patch) | f9e3b135 | A stream whose reads join batches is read just before each batch. No gain showed | [grpc-transport](../grpc-transport.md#what-gained-nothing) |
 | [gateway-hedges-to-the-twin](gateway-hedges-to-the-twin.patch) | 3039a7c0 | A gateway asks the twin for a publisher that is late but answers probes. Wide reads' p99 was 1,075, 954 and 518 ms with it, and 382, 960 and 646 without | [one-slow-node](../one-slow-node.md#reads-from-the-other-region) |
+| [intake-by-the-broad-lag](intake-by-the-broad-lag.patch) | e3e845fb | From 12 nodes, one lagging range no longer holds intake back. It took more events, but the slow ranges never caught up | [96 machines](../runs/96-machines-at-version-6.md#what-was-tried-and-failed) |
+| [ranges-on-log-followers](ranges-on-log-followers.patch) | 720c5405 | Switches for the cost of logs in placement, and for waking late standbys. Acks got far slower | [96 machines](../runs/96-machines-at-version-6.md#what-was-tried-and-failed) |
