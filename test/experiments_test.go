@@ -50,7 +50,7 @@ func (c *cluster) quote(region, cell, query string) (q quote) {
 }
 
 // quoteBothArms reads some cells until the first has been found settled under each arm. Every read must be of its slot's arm.
-func (c *cluster) quoteBothArms(region string, cells []string, each func()) (quotes []quote) {
+func (c *cluster) quoteBothArms(region string, cells []string) (quotes []quote) {
 	c.t.Helper()
 	settled := map[string]bool{}
 	for ctx := c.patiently(); len(settled) < len(armsMax); time.Sleep(20 * time.Millisecond) {
@@ -60,7 +60,6 @@ func (c *cluster) quoteBothArms(region string, cells []string, each func()) (quo
 			must(c.t, unless(q.Label == armAt(q.AsOfMs) && q.Multiplier <= armsMax[q.Label], "%s reads %+v under %s", region, q, armAt(q.AsOfMs)))
 			if quotes = append(quotes, q); cell == cells[0] && q.Multiplier == armsMax[q.Label] && q.AsOfMs%slotMs > slotMs*3/4 {
 				settled[q.Label] = true
-				each()
 			}
 		}
 	}
@@ -111,7 +110,11 @@ func TestTheExperimentGuide(t *testing.T) {
 		c.priceAfter(cell, experiment.CommitMs+1500)
 	}
 
-	quotes := c.quoteBothArms(west, watched, func() { c.followGuide(folder, blocks[2]) })
+	quotes := c.quoteBothArms(west, watched)
+	eventually(t, "a fare has been quoted under each arm", func() error {
+		kept := c.followGuide(folder, blocks[2]+"cat quotes.jsonl")
+		return unless(strings.Contains(kept, `"label":"control"`) && strings.Contains(kept, `"label":"gentle"`), "it has %.300s", kept)
+	})
 	duckdb := fmt.Sprintf("duckdb() { %s -c 'import duckdb, sys; print(duckdb.sql(sys.argv[2]).fetchall())' \"$@\"; }\n", python)
 	contains(t, c.followGuide(folder, duckdb+blocks[3]), "('control', ", "('gentle', ")
 	c.checkAgainstBacktest(filepath.Join(folder, "backtest.parquet"), quotes)
@@ -128,7 +131,7 @@ print(read["label"] in ("control", "gentle"), mirror.multiplier(cell)["label"] =
 	c.waitUntilCutShows()
 	var later policy
 	must(t, c.steer(west, http.MethodPut, "/v1/policy", `{"rules": [{"label": "7 \"wést\""}]}`, &later))
-	quotes = append(quotes, c.quoteBothArms(east, watched, func() {})...)
+	quotes = append(quotes, c.quoteBothArms(east, watched)...)
 	c.Heal()
 	c.waitUntilHealthy()
 	c.run("zone", "move", zone, "--to", west)
