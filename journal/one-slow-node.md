@@ -44,6 +44,9 @@ One of three fake nodes refuses a share of its calls, on a made-up clock, under 
 Open parts are now limited to 256 at each node. With 3,000 reads piled up at a frozen node, a read of the other nodes' cells used to time out, and is now answered.
 **These limits showed no gain under `stragglers`**, whose small load reaches neither of the old ones.
 
+Whether the larger limit costs anything in a flood is open. `overload` offered 24,000 to 26,000 reads a second to six nodes on one core, with the limit of four and the new one in turn.
+They served 10,400 and 2,900 reads a second with the old limit, and 6,500 and 3,600 with the new; `goodput_share` was 0.99 and 0.58, and 0.80 and 0.92. Four earlier runs there could not hold even the load before the flood. On two cores both served all of 21,000.
+
 Three smaller changes were not timed:
 
 - A thin part joins its node's shared call from the reader's goroutine. Only a part that fails or is 100 ms late gets a goroutine, contexts and a `route.Search`.
