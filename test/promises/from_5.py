@@ -74,6 +74,7 @@ def judge_old_client(run, process):
 def upgrade_from_5(run, trouble=None):
     """docs/guides/upgrading.md from 9e3ba8e0, with a policy, a cap and a file that is half sent. With :cut, all in a cut."""
     client = start_old_client(run)
+    run.maxima = 27, 33  # the cap and the max below
     put_policy(run, WEST, RULES)
     run.call(E1, "POST", "/v1/caps", {"id": "00000000000000aa", "max": 2.7, "areas": ZONES[1:2], "reason": "storm"})
     finish_file = half_send_a_file(run)
