@@ -11,3 +11,5 @@ The rest of the refusals were not sorted. Why the greedy client's work makes the
 **Tried.** Nothing. Sparing modest clients would turn those refusals into partial answers, and leave the lag.
 
 **Shown by** `BenchmarkUnderLoadOnlyAGreedyClientIsRefused` in test.
+
+**At version 6** `read_floods` in test/promises shows it with six nodes on one core, where new connections also wait behind the flood's. [The figures](../runs/second-checks-of-version-6.md#the-verdicts) are somewhat worse than 9e3ba8e0's.

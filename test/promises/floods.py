@@ -50,9 +50,9 @@ def flood(run, port, flags):
 
 
 @scenario(prepare=build_flooder)
-def read_floods(run):
-    """One address floods the read ports and then the client ports, on kept and on new connections. The other must be served."""
-    for port in "read_url", "url":
+def read_floods(run, only=None):
+    """One address floods the read ports and then the client ports, on kept and on new connections. The other must be served. With :url, only the client ports."""
+    for port in [only] if only else ["read_url", "url"]:
         for flags in "-readers 1000", "-readers 1000 -reconnect":
             flood(run, port, flags)
     run.finish()
