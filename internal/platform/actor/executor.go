@@ -31,11 +31,11 @@ const patience = 2 * time.Millisecond
 type executor struct {
 	runtime *Runtime
 	shared  bool
-	loops   []*loop // fixed once started
 
 	mu       sync.Mutex
 	active   bool
 	ready    []*loop
+	timed    []*loop // those that have ever set a timer: most Log actors have no log, and never do
 	workers  int
 	turnedAt time.Duration // when the latest turn or worker began
 	alarm    *time.Timer
@@ -104,7 +104,7 @@ func (e *executor) schedule(l *loop) {
 // scheduleDue schedules the actors whose timers have run out, and returns when the next will.
 func (e *executor) scheduleDue(now time.Duration) (next time.Duration) {
 	next = never
-	for _, l := range e.loops {
+	for _, l := range e.timed {
 		if l.due <= now {
 			e.schedule(l)
 		} else {
@@ -234,6 +234,10 @@ func (e *executor) giveTurn(now time.Duration) {
 	due := l.turn()
 	e.mu.Lock()
 	l.due = due
+	if due != never && !l.timed {
+		l.timed = true
+		e.timed = append(e.timed, l)
+	}
 	l.scheduled = false
 	if len(l.inbox) > 0 {
 		e.schedule(l)

@@ -54,7 +54,6 @@ func (r *Runtime) Spawn(self Addr, build func(Env) Actor) {
 		l.logger = l.logger.With("shard", self.Shard)
 	}
 	r.loops[self] = l
-	l.executor.loops = append(l.executor.loops, l)
 	l.actor = build(l)
 }
 
@@ -117,6 +116,7 @@ type loop struct {
 	inbox      []letter
 	inboxBytes int
 	scheduled  bool          // waiting for a turn, or having one
+	timed      bool          // it is in executor.timed
 	due        time.Duration // of the first timer, as of the last turn
 }
 
