@@ -69,7 +69,7 @@ func (c *Controller) Observe(s Sample) {
 	if c.starved++; s.Delay < starvedDelay {
 		c.starved = 0
 	}
-	if c.flooded(now) { // reads get the time to give way first
+	if c.flooded(now) || now.Sub(c.queuedAt) < settling { // reads get the time to give way first
 		s.Delay = min(s.Delay, c.delay)
 	}
 	if c.writeLimit.observe(s, writes.since(c.sampledWrites), period); c.writeLimit.limit > 0 {

@@ -8,4 +8,6 @@
 
 **Tried.** [Cheaper refusals and slow accepting](../cheap-refusals.md), and [triage of connections](../connection-triage.md), which each moved the limit. [Other ways](../read-limit.md#not-built) were not built.
 
+With [fixed shares](../fixed-shares.md) the excess waits unread, and two to three times as many reads are answered. Acks still pass a second in large floods.
+
 **Shown by** `BenchmarkUnderLoadAFloodOfHTTPReadsCostsOnlyTheExcess` in test. At three times, 65% of the reads before were answered, and the ack p99 was 203 ms. At five, 33% were, and 2% of the events were late.
