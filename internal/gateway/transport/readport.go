@@ -19,6 +19,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
 	"github.com/twinsurge/twinsurge/internal/refusal"
+	"github.com/twinsurge/twinsurge/internal/timing"
 )
 
 // The read port serves the same doors as the client port, but only those that read. It has a listener
@@ -67,6 +68,15 @@ func (l readListener) Accept() (net.Conn, error) {
 func (p *Port) onReadPort(ctx context.Context) bool {
 	conn, ok := connectionOf(ctx)
 	return ok && conn.table == p.holdings.readers
+}
+
+// patience returns how long a request may wait, unread, beyond its first wait for admission. A refusal costs about as much
+// as an answer, and a flood comes straight back from it. So the read port makes few: a connection gets one every timing.Stuck.
+func (p *Port) patience(ctx context.Context) time.Duration {
+	if p.onReadPort(ctx) {
+		return timing.Stuck
+	}
+	return 0
 }
 
 func reads(need security.Scope) bool { return need == security.Read || need == security.AnyScope }

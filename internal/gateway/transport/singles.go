@@ -148,6 +148,7 @@ type batchCaller struct {
 	authorization string
 	grant         *security.Grant
 	client        admission.Client
+	patience      time.Duration // its port's
 }
 
 // Caller implements fastpath.Batcher. The checks before a door go by the header alone, so a request with the same header passes them too.
@@ -155,7 +156,7 @@ func (s *singles) Caller(r *http.Request) any {
 	if _, ok := parseSingle(r.RequestURI); !ok || r.Header["Origin"] != nil {
 		return nil
 	}
-	c := &batchCaller{address: s.port.addressOf(r), authorization: r.Header.Get("Authorization")}
+	c := &batchCaller{address: s.port.addressOf(r), authorization: r.Header.Get("Authorization"), patience: s.port.patience(r.Context())}
 	c.client = c.address
 	return c
 }
@@ -214,7 +215,7 @@ func (s *singles) Serve(reads []*fastpath.Read) {
 	}
 	for client, waiting := range held {
 		for part := range slices.Chunk(waiting, maxAdmitted) {
-			go s.admitLater(client, part)
+			go s.admitLater(client, part, reads[0].Caller.(*batchCaller).patience) // a batch is of one port
 		}
 	}
 	s.serve(batch)
@@ -225,8 +226,8 @@ func singleFlow(client admission.Client) admission.Flow {
 }
 
 // admitLater has one client's reads wait for their turn. Their connections are not read meanwhile.
-func (s *singles) admitLater(client admission.Client, reads []Single) {
-	refused := s.port.Admission.AdmitMany(singleFlow(client), len(reads))
+func (s *singles) admitLater(client admission.Client, reads []Single, patience time.Duration) {
+	refused := s.port.Admission.AdmitMany(singleFlow(client), len(reads), patience)
 	if refused == nil {
 		s.serve(reads)
 		return

@@ -62,7 +62,7 @@ func (p *Port) ServeStream(method protoreflect.MethodDescriptor, need security.S
 	handler := connect.NewBidiStreamHandler(Procedure(method), func(ctx context.Context, bidi *connect.BidiStream[envelope, encoded]) error {
 		s := &stream{visit: VisitOf(ctx), bidi: bidi, carried: carried,
 			slots: make(chan struct{}, maxStreamCalls), sending: make(chan struct{}, 1), next: make(chan *streamCall)}
-		s.caller = batchCaller{s.visit.address, s.visit.authorization, s.visit.Grant, s.visit.Client}
+		s.caller = batchCaller{address: s.visit.address, authorization: s.visit.authorization, grant: s.visit.Grant, client: s.visit.Client}
 		if refused := s.visit.refuse(s.run()); refused != nil {
 			return ConnectError(refused)
 		}
