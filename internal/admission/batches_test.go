@@ -11,22 +11,11 @@ import (
 func TestAPatientReadOutwaitsARefusalButNotItsPatience(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, flow := New(1, 1<<20), Flow{Client: "reader", Priority: SmallRead}
-		stopped := make(chan struct{})
-		defer close(stopped)
+		c.Sensors.Probe = func(gap time.Duration, turn func()) { time.AfterFunc(gap+timing.Beat, turn) }
 		starveUntil := time.Now().Add(8 * time.Second)
 		go func() {
 			for ; time.Now().Before(starveUntil); time.Sleep(time.Millisecond) {
 				c.Charge(flow, time.Second)
-			}
-		}()
-		go func() {
-			for {
-				select {
-				case <-stopped:
-					return
-				case <-time.After(timing.Poll):
-					c.Observe(Sample{Cores: 1})
-				}
 			}
 		}()
 		time.Sleep(timing.Poll)
