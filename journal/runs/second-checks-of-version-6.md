@@ -3,7 +3,7 @@
 A check by a reader who wrote none of the code, of what changed after e967de65. It read the code behind each promise, and recorded clients while nodes failed under load.
 **No run lost an event, counted one twice, or gave a wrong window, price or label.** It found four other faults, which are fixed. Fair shares fail on starved nodes, as is [known](../bugs/FLOOD-10-an-ordinary-client-is-refused.md).
 
-Each run had six nodes on four cores of a busy machine (load 60 to 190 on 32 cores), often beside a second run. The builds were from 25443cfe to ce7562aa, and most scenarios ran once. So the verdicts on time are weak.
+Each run had six nodes on four cores of a busy machine (load 60 to 190 on 32 cores), often beside a second run, and in the later half also beside an idle cluster that had been left running. The builds were from 25443cfe to ce7562aa, and most scenarios ran once. So the verdicts on time are weak.
 The names below are scenarios and add-ons of [test/promises](../../test/promises/README.md).
 
 ## What it found
