@@ -98,3 +98,4 @@ The limit is now 128, since 100M events a second need about 100 logs. Raising th
 So those numbers have another mark. A Go client of version 5 still writes the old one, and its sources then stay on the founding logs.
 
 `TestScale` with 100 logs on 24 nodes stayed healthy through a start, deaths and a rescale, with no watermark over 1 s old. Six real nodes on three shared cores added logs up to 72, and were then too busy to elect leaders.
+A cluster founded with 66 logs took 2.7 cores at 4,000 events a second, and its recount was right. No tagged source above 64 has been recounted on real nodes.

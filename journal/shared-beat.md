@@ -93,3 +93,22 @@ The new timing moved the tests' seeds onto these. Each also showed on the code b
 - **An abandoned replica that lacked its side's last entry** joined the override at once, and left the other two without a quorum to ship that entry. It now first allows a second for their election.
   If they start further apart than that, status still names two histories and waits for an operator.
 - **`events_left_out` doubled** when a new leader replayed the tail, in over half of the seeds tried.
+
+## The fixed cost at 40,000 events a second
+
+The target is 0.4 of a core for six nodes (`bench --scale 0.02 --reads 0`). **It is missed**: they took 0.68 to 0.78 on three cores of a busy machine, under a profiler, with a real disk.
+
+Each log commits 20 times a second, once for each beat of the senders, and Raft sends the least that it can for that: 640 messages a second in all. Fewer commits would break the gate on acks. The profile is flat:
+
+| | share | what might be done |
+|---|--:|---|
+| Reading and writing messages | 15% | Sending to one follower only every 200 ms would save an estimated 6 to 8% of the total, with its syncs. Acks would then wait for the other's every stall |
+| The logs' writes and syncs | 8% | The same |
+| The logs' ticks | 8% | |
+| Applying entries | 8% | |
+| The scrub | 3% | These logs are small enough to be read whole every 10 s. Reading less finds damage later |
+| Reading /proc/stat of 32 cores, four times a second | 2.4% | A smaller machine has less to parse |
+| Measuring the ranges' memory at each of the feed's beats | 1.9% | Half as often would delay the warning of a flood |
+| Looking for due timers among 128 logs' actors | 0.8% | **Done**: only actors that have set a timer are looked at. It is now 0.2% or less, too little to show in the total |
+
+Counting events by kind did not show by name in this profile, and was left as it is.
