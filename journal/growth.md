@@ -32,7 +32,7 @@ The window is nearly all of the gain. Change 2 showed none by itself, and stays 
 The 4.5 s fell in the first seconds, among the trades that change 4 removed; but the run without 2 had those trades too, and no such pause.
 
 **The gate of 45 nodes was not shown.** With 45, the newcomers' four cores were 90 to 98% busy while the founders' had room, and the pause was 8.8 s. With no neighbour on the founders' core and at scale 0.02 it was 4.8 s, before change 4.
-At scale 0.015, with 69% of the founders' core taken, the code before paused for 13.8 s and was done in 90. With the changes, a price took up to 4.2 s at p99 in the first 90 s; then the shared cores filled, and the run was ended unfinished after 130 s of growth.
+At scale 0.015, with 69% of the founders' core taken, the code before paused for 13.8 s and was done in 90. With the changes, a price took up to 4.2 s at p99 in the first 90 s; then the shared cores filled, and it took up to 4.6 s, and freshness 5.3. The growth took 120 s. A time limit ended that run before its report, so it has no longest pause and no recount.
 Runs at scales 0.04 to 0.15 in which the shared cores were full collapsed, and were ended unfinished, with or without the changes. That takes more cores, or separate machines.
 
 **The cost** is a slower growth while a founder stays over 80% busy: a sixteenth of the ranges move at a time.
