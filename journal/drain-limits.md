@@ -61,10 +61,24 @@ At 1.6 s apart the idle cluster overshot by 36%.
 
 **Standbys do not wait for the end of a drain.** That would save 45 ns an event, but a node that died meanwhile would leave up to 10 CPU-seconds of loading, and a multiplier may be missing for only 3 s.
 
+## On real processes
+
+Six nodes shared three cores, with reads and short windows. Each figure is one run, the builds ran minutes apart, and the machine's noise was as large as any difference. Every recount was right, and nothing was shed.
+
+| | drained before, s | after | in its worst 10 s after: ack; single read, ms |
+|---|--:|--:|--:|
+| 60 s at scale 0.08, `harsh` | 25.1 | 14.4 | 111; 58 |
+| The same, `flat` | 11.1 | 10.2 | 93; 36 |
+| The same, `late` | 9.5 | 10.4 | 74; 27 |
+| 120 s at 0.225, which is the full load's ratio to 12 cores | | **55.5**, against 12 | 366; 499 around the heal, and then 126; 57 |
+
+So these runs show no clear gain where the CPU is the limit, and **the last misses its target more than fourfold**. Live traffic took 1.7 of its three cores and the drain 0.8 more, at about 850 ns an event.
+Single reads missed their 20 ms in the cuts too. The old build's one run at that load, on a busier machine, was overloaded before the heal.
+
 ## What stands between this and 60 s
 
 Live traffic with reads takes 5 of 12 cores, so nine tenths of them leave 5.8, or **290 ns** for each of 1.2 billion events. An event cost 560 ns in the last ten-minute run.
-The savings above come to about 115 ns if they add up, which would drain in **about 95 s**. That is an estimate.
+The savings above come to about 115 ns if they add up, which would drain in **about 95 s**. That is an estimate for a quiet machine, which the runs above neither confirm nor rule out.
 
 The rest of the profile is flat. In `BenchmarkBacklog` the windows alone take 110 ns, their checkpoint 40 and the standby 45, so the state leaves under 100 ns for three logs, the link and the feed, which take about 250.
 The largest single items in a cluster were the feed's three scans (54 ns), the budgets' survey (30), and the rosters' growth (8% of the state's share).
