@@ -68,6 +68,8 @@ Without tokens, the edge must name each caller's address. Trusting loopback was 
 `chaos --edges` passed 3 minutes of mixed faults. It found that a send failed when the edge gave up on a node in a stampede; a send now goes on to another.
 Two runs with stampedes then had partial and stale answers, at nodes as well as edges, but no wrong ones. The machine was stalling, and the edges, which run in the
 process of `chaos`, refused the stampede at once and so kept it spinning. The same seed without edges passed. An edge now lets such reads wait.
+After that, `chaos --seed 3 --edges --duration 2m --faults freeze,kill,cut,stampede,slow_disk` still had one violation, which is not explained. As a stampede began, a read of 33 multipliers
+straight at a node took 1.6 s, and gave a partial price of the other region. Such a read uses neither batches nor an edge.
 
 ## Known gaps
 
