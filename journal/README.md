@@ -21,9 +21,20 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [edge-servers](edge-servers.md) | Which gRPC and HTTP servers the edge should use |
 | [wasted-work](wasted-work.md) | What the scrub, the survey of the twin's events and copies of entries cost |
 | [drain-by-the-median](drain-by-the-median.md) | Why one full node no longer sets the pace of a restarted region, and what still bounds a drain |
-| [sealing-once](sealing-once.md) | A load that seals each second once: an untested patch |
-| [fixed-shares](fixed-shares.md) | An unfinished trial of fixed shares of CPU for reads |
-| [edge](edge.md) | The first stage of the edge, which is still a patch, and the steps that remain |
+| [sealing-once](sealing-once.md) | Why a load seals each second once, and what a restart still costs |
+| [drain-limits](drain-limits.md) | Why a drain held up acks and left cores idle, and what stands between it and a minute |
+| [fixed-shares](fixed-shares.md) | Fixed shares of CPU for reads, in place of a search by delay |
+| [edge](edge.md) | The read port, batches of single reads, and `twinsurge edge` |
+| [grpc-transport](grpc-transport.md) | gRPC on grpc-go's transport, with the same handlers |
+| [plain-clients-at-version-6](runs/plain-clients-at-version-6.md) | The full load by HTTP, gRPC and the Go client, beside 9e3ba8e0 |
+| [one-slow-node](one-slow-node.md) | Limits by node, extra pulls, and reads from the twin |
+| [growth](growth.md) | Why dozens of new nodes paused three busy ones |
+| [96-machines-at-version-6](runs/96-machines-at-version-6.md) | Why 96 machines miss the large gate, and two cures that failed |
+| [price-lists-and-labels](price-lists-and-labels.md) | Hundredths, floors and labels |
+| [area-windows](area-windows.md) | How an area's windows are listed, and many cells recounted in one pass |
+| [stopped-feeds](stopped-feeds.md) | How a feed that has stopped is noticed |
+| [audit-trail](audit-trail.md) | Where the audit line is written, and what happens in a flood |
+| [second-checks-of-version-6](runs/second-checks-of-version-6.md) | The outside check of hundredths, labels, edges, files and the upgrade |
 | **The log** | |
 | [log](log.md) | Which engine replicates it, and why it has segment files of its own |
 | [shared-beat](shared-beat.md) | What a node's logs share, how an idle log slows down, and what an extra shard costs |
