@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -54,10 +53,10 @@ func (b *block) bytes() int { return cap(b.data) + cap(b.runs)*int(unsafe.Sizeof
 
 func (b *block) key(r run) Key { return Key(b.data[r.at:]) }
 
-// find returns a run that the block is known to have.
-func (b *block) find(key Key) run {
+// find returns the number of a run that the block is known to have.
+func (b *block) find(key Key) int {
 	i, _ := slices.BinarySearchFunc(b.runs, key, func(r run, key Key) int { return compareKeys(b.key(r), key) })
-	return b.runs[i]
+	return i
 }
 
 func compareKeys(a, b Key) int {
@@ -76,16 +75,19 @@ func (d *draft) sealed(apart bool) *block {
 		digests.Grow(d.digests)
 		inline = 0
 	}
-	oldest := event.Millis(math.MaxInt64)
-	for _, p := range d.pages {
-		oldest = min(oldest, p.records[0].Stamp)
+	b := &block{oldest: math.MaxInt64, earliest: math.MaxInt64, runs: make([]run, len(d.pages))}
+	for i := range d.pages {
+		b.oldest = min(b.oldest, d.records[d.pages[i].first].Stamp)
 	}
-	data := append(make([]byte, 0, 10*d.records+24*len(d.pages)+inline), blockMagic...)
-	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(oldest)), uint64(len(d.pages)))
-	for _, key := range slices.SortedFunc(maps.Keys(d.pages), compareKeys) {
-		records, previous := d.pages[key].records, beforeRun(oldest)
-		data = binary.AppendUvarint(append(data, key[:]...), uint64(len(records)))
-		for _, r := range records {
+	data := append(make([]byte, 0, 10*len(d.records)+24*len(d.pages)+inline), blockMagic...)
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(b.oldest)), uint64(len(d.pages)))
+	annexBytes := 0
+	for i, p := range d.pagesByKey() {
+		b.runs[i] = run{at: uint32(len(data)), annexAt: uint32(annexBytes), low: math.MaxUint16}
+		data = binary.AppendUvarint(append(data, p.key[:]...), uint64(p.records))
+		previous := beforeRun(b.oldest)
+		for drafted := range d.recordsOf(&p) {
+			r := *drafted
 			if r.First == r.Last {
 				r.apart = previous.apart // which means nothing here, and takes no room
 			} else if apart && r.Digests != "" {
@@ -96,18 +98,35 @@ func (d *draft) sealed(apart bool) *block {
 			}
 			if r.apart {
 				copy(data, annexedMagic)
+				annexBytes += r.apartBytes()
 			}
-			data, previous = appendRecord(data, r, previous), r
+			b.cover(&b.runs[i], &r)
+			data = appendRecord(data, &r, &previous)
+			previous = r
 		}
 	}
-	b, err := parseBlock(data)
-	if err != nil {
+	if annexBytes > maxAnnexBytes {
 		panic("dedupe: sealed a block that can't be read")
 	}
-	if apart && b.annex != nil {
+	if b.finish(data, annexBytes); apart && b.annex != nil {
 		b.annex.held.Store(new(digests.String()))
 	}
 	return b
+}
+
+// cover widens the bounds of the block, and of one of its runs, to take in a record.
+func (b *block) cover(run *run, r *Record) {
+	run.low, run.high = min(run.low, r.First), max(run.high, r.Last)
+	b.newest, b.earliest, b.latest = max(b.newest, r.Stamp), min(b.earliest, r.Earliest), max(b.latest, r.Latest)
+	b.digests += len(r.Digests)
+}
+
+// finish gives the block a copy of its bytes.
+func (b *block) finish(data []byte, annexBytes int) {
+	b.data = bytes.Clone(data)
+	if annexBytes > 0 {
+		b.annex = &annex{name: nameOf(b.data), size: annexBytes}
+	}
 }
 
 // beforeRun is what a run's first record is written against.
@@ -116,7 +135,7 @@ func beforeRun(oldest event.Millis) Record {
 }
 
 // appendRecord takes 8 bytes for a sender that counts upward at a steady pace. Places wrap.
-func appendRecord(buf []byte, r, previous Record) []byte {
+func appendRecord(buf []byte, r, previous *Record) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, r.Digest)
 	longer, gap := int16((r.Last-r.First)-(previous.Last-previous.First)), r.First-previous.Last-1
 	if gap == 0 && r.Region == previous.Region && r.Digests == "" && r.apart == previous.apart {
@@ -227,18 +246,14 @@ func parseBlock(buf []byte) (*block, error) {
 		at, key := size-len(in.rest), in.take(keyBytes)
 		run := run{at: uint32(at), annexAt: uint32(apart), low: math.MaxUint16}
 		for r := range in.run(beforeRun(b.oldest)) {
-			apart, b.digests = apart+r.apartBytes(), b.digests+len(r.Digests)
-			run.low, run.high = min(run.low, r.First), max(run.high, r.Last)
-			b.newest, b.earliest, b.latest = max(b.newest, r.Stamp), min(b.earliest, r.Earliest), max(b.latest, r.Latest)
+			apart += r.apartBytes()
+			b.cover(&run, &r)
 		}
 		if in.failed || apart > maxAnnexBytes || run.low > run.high || bytes.Compare(previous, key) >= 0 {
 			return nil, ErrMalformed
 		}
 		b.runs[i], previous = run, key
 	}
-	b.data = bytes.Clone(buf[:size-len(in.rest)])
-	if apart > 0 {
-		b.annex = &annex{name: nameOf(b.data), size: apart}
-	}
+	b.finish(buf[:size-len(in.rest)], apart)
 	return b, nil
 }

@@ -208,3 +208,23 @@ func TestSparedRecordsOutliveTheLaterOnes(t *testing.T) {
 		t.Errorf("with nothing to spare it holds %v", held(table))
 	}
 }
+
+// BenchmarkSourceForEachEvent is what a follower spends on a record that has an identity by id, once as many expire as arrive.
+func BenchmarkSourceForEachEvent(b *testing.B) {
+	const held = 1 << 21
+	table := NewTable()
+	add := func(i int) {
+		at := event.Millis(i)
+		table.Add(KeyOf("rides", uint64(i)<<event.PageBits), Record{Earliest: at, Latest: at, Stamp: at})
+		if i%blockRecords == 0 {
+			table.Forget(at - held)
+			table.BoundSpent(func() []Stretch { return nil })
+		}
+	}
+	for i := range held {
+		add(i)
+	}
+	for i := held; b.Loop(); i++ {
+		add(i)
+	}
+}

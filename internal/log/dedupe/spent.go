@@ -72,8 +72,7 @@ func (s *Spent) add(b *block) {
 
 // sort gives the runs memory of their own, and joins those that it can.
 func (s *Spent) sort() {
-	all := slices.Clone(s.runs)
-	slices.SortFunc(all, func(a, b spentRun) int {
+	all := sortedByHash(s.runs, func(r spentRun) uint64 { return r.Page }, func(a, b spentRun) int {
 		if a.Page != b.Page {
 			return cmp.Compare(a.Page, b.Page)
 		}

@@ -5,7 +5,6 @@ package dedupe
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 
@@ -112,22 +111,9 @@ type Table struct {
 	unsaved    []*block // with an annex that may be in memory
 }
 
-// draft holds the records that are in no block yet.
-type draft struct {
-	pages   map[Key]page
-	records int
-	digests int          // bytes
-	latest  event.Millis // no event of theirs is later
-}
-
-type page struct {
-	records []Record // in log order
-	top     uint16   // none goes past it
-}
-
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{draft: draft{pages: map[Key]page{}}, archive: newArchive(), spared: newArchive(), sealAt: blockRecords, leastApart: leastApartBytes}
+	return &Table{sealAt: blockRecords, leastApart: leastApartBytes}
 }
 
 // SealAt makes blocks of that many records from now on, for a simulation that would never fill one.
@@ -135,22 +121,22 @@ func (t *Table) SealAt(records int) {
 	t.sealAt, t.leastApart = records, 1+leastApartBytes*records/blockRecords
 }
 
-// What a page takes in the archive's map, and in each block that has a run of it; and a record in a block.
+// What a page takes in the archive's index, and in each block that has a run of it; and a record in a block.
 const headBytes, runBytes, recordBytes = 44, 37, 10
 
 // Bytes returns about how much memory the table holds. It leaves out the draft's digests, which no client
 // is charged for: they are a buffer of blockDigestBytes on the way to the disk, and must not cost a small node its budget.
 func (t *Table) Bytes() int {
 	const draftPageBytes, draftRecordBytes = 64, 72
-	return t.archive.bytes + t.spared.bytes + (len(t.archive.heads)+len(t.spared.heads))*headBytes + len(t.draft.pages)*draftPageBytes + t.draft.records*draftRecordBytes + t.heldBytes()
+	return t.archive.bytes + t.spared.bytes + (t.archive.pages+t.spared.pages)*headBytes + len(t.draft.pages)*draftPageBytes + len(t.draft.records)*draftRecordBytes + t.heldBytes()
 }
 
 // Cost returns about how many bytes a page's next record will add, once it is sealed.
 func (t *Table) Cost(key Key) int {
-	if _, drafted := t.draft.pages[key]; drafted {
+	if t.draft.page(key) != nil {
 		return recordBytes
 	}
-	if _, archived := t.archive.heads[key]; archived {
+	if t.archive.head(key).block != 0 {
 		return recordBytes + runBytes
 	}
 	return recordBytes + runBytes + headBytes
@@ -158,7 +144,7 @@ func (t *Table) Cost(key Key) int {
 
 // Add appends a record. Stamps may not go back.
 func (t *Table) Add(key Key, r Record) {
-	if t.draft.records >= t.sealAt || t.draft.digests >= blockDigestBytes || t.keepsApart(t.draft.digests) && r.Stamp/sealPeriod != t.stamp/sealPeriod {
+	if len(t.draft.records) >= t.sealAt || t.draft.digests >= blockDigestBytes || t.keepsApart(t.draft.digests) && r.Stamp/sealPeriod != t.stamp/sealPeriod {
 		t.seal()
 	}
 	t.draft.add(key, r)
@@ -166,29 +152,16 @@ func (t *Table) Add(key Key, r Record) {
 	t.stamp = r.Stamp
 }
 
-func (d *draft) add(key Key, r Record) {
-	p := d.pages[key]
-	d.pages[key] = page{append(p.records, r), max(p.top, r.Last)}
-	d.records, d.latest = d.records+1, max(d.latest, r.Latest)
-	d.digests += len(r.Digests)
-}
-
-func (d *draft) clear() {
-	clear(d.pages)
-	d.records, d.latest = 0, 0
-	d.digests = 0
-}
-
 func (t *Table) keepsApart(digestBytes int) bool {
 	return t.shelf != nil && digestBytes >= t.leastApart
 }
 
 func (t *Table) seal() {
-	if t.draft.records > 0 {
+	if len(t.draft.records) > 0 {
 		apart := t.keepsApart(t.draft.digests)
 		t.push(t.draft.sealed(apart))
 		for key := range t.crowded.pages {
-			if _, drafted := t.draft.pages[key]; drafted && apart { // or its directory would keep the digests in memory
+			if apart && t.draft.page(key) != nil { // or its directory would keep the digests in memory
 				t.crowded.drop(key)
 			}
 		}
@@ -210,11 +183,19 @@ func (t *Table) Overlaps(key Key, s *event.Span) (found []Record) {
 		}
 	})
 	t.work += work
-	if work > longSearch && t.crowded.paidFor(key, work, int(t.archive.heads[key].records)+len(t.draft.pages[key].records)) {
+	if work > longSearch && t.crowded.paidFor(key, work, t.recordsOf(key)) {
 		t.crowded.open(key)
 		t.work += listingCost * t.search(key, 0, 1<<event.PageBits-1, func(r Record) { t.crowded.add(key, r) })
 	}
 	return found
+}
+
+func (t *Table) recordsOf(key Key) int {
+	records := int(t.archive.head(key).records)
+	if p := t.draft.page(key); p != nil {
+		records += int(p.records)
+	}
+	return records
 }
 
 // Work returns what all calls of Overlaps have cost so far, in records read. One call reads a page a few times at most.
@@ -223,11 +204,11 @@ func (t *Table) Work() int { return t.work }
 // search passes fn at least those of a page's records that reach into [first, last], and returns its work.
 func (t *Table) search(key Key, first, last uint16, fn func(Record)) (work int) {
 	work = t.spared.search(key, first, last, fn) + t.archive.search(key, first, last, fn)
-	if p := t.draft.pages[key]; first <= p.top {
-		for _, r := range p.records {
-			fn(r)
+	if p := t.draft.page(key); p != nil && first <= p.top {
+		for r := range t.draft.recordsOf(p) {
+			fn(*r)
 		}
-		work += len(p.records)
+		work += int(p.records)
 	}
 	return work
 }
@@ -238,33 +219,11 @@ func (t *Table) TakeBack(keep event.Millis) {
 		return
 	}
 	t.stamp, t.crowded = keep, directories{}
-	pages := maps.Clone(t.draft.pages)
-	t.draft.clear()
-	for key, p := range pages {
-		t.draft.addBetween(key, p.records, 0, keep)
-	}
+	t.draft = t.draft.through(keep)
 	for t.archive.passes(keep) { // then nothing after that block was kept
 		popped := t.archive.pop()
 		t.draft.addBlock(popped, 0, keep)
 		t.unsaved = slices.DeleteFunc(t.unsaved, func(b *block) bool { return b == popped })
-	}
-}
-
-// addBetween adds the records with stamps in (after, through].
-func (d *draft) addBetween(key Key, records []Record, after, through event.Millis) {
-	for _, r := range records {
-		if after < r.Stamp && r.Stamp <= through {
-			d.add(key, r)
-		}
-	}
-}
-
-func (d *draft) addBlock(b *block, after, through event.Millis) {
-	resolve := b.resolver()
-	for key, r := range b.all {
-		if after < r.Stamp && r.Stamp <= through {
-			d.add(key, resolve(r))
-		}
 	}
 }
 
@@ -275,7 +234,7 @@ type Stretch struct{ From, Through event.Millis }
 // Those that reach into a stretch to spare stay, until it is called with none.
 func (t *Table) Forget(horizon event.Millis, spare ...Stretch) {
 	if len(spare) == 0 && len(t.spared.blocks) > 0 {
-		t.spared, t.crowded = newArchive(), directories{}
+		t.spared, t.crowded = archive{}, directories{}
 	}
 	for _, b := range t.archive.forget(horizon, t.crowded.drop) {
 		t.spent.add(b)
@@ -284,7 +243,7 @@ func (t *Table) Forget(horizon event.Millis, spare ...Stretch) {
 			t.unsaved = slices.DeleteFunc(t.unsaved, func(unsaved *block) bool { return unsaved == b })
 		}
 	}
-	if len(t.archive.blocks) == 0 && t.draft.records > 0 && t.draft.latest < horizon {
+	if len(t.archive.blocks) == 0 && len(t.draft.records) > 0 && t.draft.latest < horizon {
 		b := t.draft.block()
 		t.spent.add(b)
 		t.keepSpared(b, spare)

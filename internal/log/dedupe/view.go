@@ -17,7 +17,7 @@ type View struct {
 // View captures the table, and copies only its draft.
 func (t *Table) View() View {
 	v := slices.Concat(t.spared.blocks, t.archive.blocks)
-	if t.draft.records > 0 {
+	if len(t.draft.records) > 0 {
 		v = append(v, t.draft.block())
 	}
 	return View{v, new(t.spent)}
@@ -48,8 +48,8 @@ func (b *block) between(after, through event.Millis) *block {
 	if b.newest <= after || through < b.oldest {
 		return nil
 	}
-	part := draft{pages: map[Key]page{}}
-	if part.addBlock(b, after, through); part.records == 0 {
+	var part draft
+	if part.addBlock(b, after, through); len(part.records) == 0 {
 		return nil
 	}
 	return part.block()
