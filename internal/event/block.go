@@ -70,6 +70,13 @@ func borrowColumns(n int) (loan *[]uint64, times, cells, tags, actors, fares []u
 
 // AppendBlock appends the packed form of at most MaxBlockEvents events to dst.
 func AppendBlock(dst []byte, events []Event) []byte {
+	if len(events) == 1 {
+		return appendSingle(dst, &events[0])
+	}
+	return appendColumns(dst, events)
+}
+
+func appendColumns(dst []byte, events []Event) []byte {
 	loan, times, cells, tags, actors, fares := borrowColumns(len(events))
 	defer columnPool.Put(loan)
 	fares = fares[:0]
@@ -168,6 +175,14 @@ func (u *unpacker) setFares(dst []Event, n int) bool {
 // DecodeBlock appends a block's events to dst. It checks the form of the
 // block, not whether its cells and times make sense.
 func DecodeBlock(dst []Event, block []byte) ([]Event, error) {
+	var single Event
+	if readSingle(block, &single) {
+		return append(dst, single), nil
+	}
+	return decodeColumns(dst, block)
+}
+
+func decodeColumns(dst []Event, block []byte) ([]Event, error) {
 	u := unpackers.Get().(*unpacker)
 	defer u.release()
 	if !u.open(block) {
@@ -210,6 +225,9 @@ func lacksRoom(block []byte) bool { return cap(block)-len(block) < column.Overre
 
 // CheckBlock returns the error that DecodeBlock would.
 func CheckBlock(block []byte) error {
+	if readSingle(block, new(Event)) {
+		return nil
+	}
 	loan := bytePool.Get().(*[]byte)
 	defer bytePool.Put(loan)
 	n, r := openBlock(block, loan)

@@ -5,6 +5,11 @@ type KindCounts [Kinds + MaxSignals]uint64
 
 // AddBlock counts a block's events by kind. It reads only their tags, and passes over what is malformed.
 func (counts *KindCounts) AddBlock(block []byte) {
+	var single Event
+	if readSingle(block, &single) && int(single.Kind) < len(counts) {
+		counts[single.Kind]++
+		return
+	}
 	var copied []byte
 	if lacksRoom(block) {
 		loan := bytePool.Get().(*[]byte)

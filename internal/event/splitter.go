@@ -35,6 +35,12 @@ func (s *Splitter) Begin(p Partitioner, only []bool) {
 
 // Add takes the events of a checked block, with origin added to their own.
 func (s *Splitter) Add(block []byte, origin Origin) error {
+	var single Event
+	if readSingle(block, &single) {
+		single.Origin |= origin
+		s.addSingle(&single)
+		return nil
+	}
 	u := &s.unpacker
 	defer u.forget()
 	if !u.open(block) {
@@ -60,6 +66,15 @@ func (s *Splitter) Add(block []byte, origin Origin) error {
 		return ErrBadBlock
 	}
 	return nil
+}
+
+func (s *Splitter) addSingle(e *Event) {
+	if r := s.partitioner.Range(e.Cell); s.wanted[r] != 0 {
+		s.events, s.ranges = append(s.events, *e), append(s.ranges, r)
+		s.counts[r]++
+	} else {
+		s.skipped++
+	}
 }
 
 // pick lists the wanted events of the chunk, which follow so many, and adds the places of those with fares to the unpacker's.

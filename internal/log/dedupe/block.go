@@ -38,6 +38,7 @@ type block struct {
 	runs             []run        // in order of key
 	oldest, newest   event.Millis // of its stamps
 	earliest, latest event.Millis // of its events
+	slotsEnd         uint64       // see Table
 	digests          int          // bytes of them in data
 	annex            *annex       // nil if none are apart
 }
@@ -119,6 +120,7 @@ func (b *block) cover(run *run, r *Record) {
 	run.low, run.high = min(run.low, r.First), max(run.high, r.Last)
 	b.newest, b.earliest, b.latest = max(b.newest, r.Stamp), min(b.earliest, r.Earliest), max(b.latest, r.Latest)
 	b.digests += len(r.Digests)
+	b.slotsEnd = max(b.slotsEnd, r.slotAfter())
 }
 
 // finish gives the block a copy of its bytes.

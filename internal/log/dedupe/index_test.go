@@ -67,3 +67,20 @@ func TestASealedBlockIsWhatItsBytesAreReadAs(t *testing.T) {
 		}
 	}
 }
+
+func TestAReservationIsSuspectedAlsoAfterASnapshot(t *testing.T) {
+	const slot = 225_000_000
+	table := NewTable()
+	add := func(seq uint64) {
+		table.Add(KeyOf("s", seq), RecordOf(new(event.NewSpan("s", seq, []event.Event{{Time: slot * SlotMillis}})), event.East, 1))
+	}
+	if add(0); table.MayHaveReservations(0) {
+		t.Error("an ordinary record is taken for a reservation")
+	}
+	add(slot)
+	for _, table := range []*Table{table, reload(t, table.View(), 1)} {
+		if !table.MayHaveReservations(slot) || table.MayHaveReservations(slot+1) {
+			t.Errorf("the slots end at %d", table.slotsEnd)
+		}
+	}
+}

@@ -97,14 +97,15 @@ const sealPeriod event.Millis = 1 << 16
 // copied for a snapshot. Records of one page may overlap, when both regions
 // accepted the same seqs.
 type Table struct {
-	draft   draft
-	archive archive
-	spared  archive // blocks that have expired from that, and are kept all the same
-	spent   Spent
-	stamp   event.Millis
-	sealAt  int
-	crowded directories
-	work    int
+	draft    draft
+	archive  archive
+	spared   archive // blocks that have expired from that, and are kept all the same
+	spent    Spent
+	stamp    event.Millis
+	sealAt   int
+	crowded  directories
+	work     int
+	slotsEnd uint64 // no reservation that was ever added is of this slot or a later one
 
 	shelf      *Shelf
 	leastApart int
@@ -150,6 +151,7 @@ func (t *Table) Add(key Key, r Record) {
 	t.draft.add(key, r)
 	t.crowded.add(key, r)
 	t.stamp = r.Stamp
+	t.slotsEnd = max(t.slotsEnd, r.slotAfter())
 }
 
 func (t *Table) keepsApart(digestBytes int) bool {

@@ -63,6 +63,7 @@ func (t *Table) Load(buf []byte) error {
 			return err
 		}
 		t.seal()
+		t.slotsEnd = max(t.slotsEnd, b.slotsEnd)
 		if b.annex == nil && t.keepsApart(b.digests) {
 			t.draft.addBlock(b, math.MinInt64, b.newest)
 			t.seal()

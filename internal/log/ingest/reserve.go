@@ -17,7 +17,7 @@ import (
 // and forgotten as any span is. It is dated as late as an event can be, and so outlasts all that its sender may
 // send in the next 20 s. Its seq is that time in slots, so two that share an identity are equal.
 
-const reservationSlot event.Millis = 8000
+const reservationSlot = dedupe.SlotMillis
 
 func reservationSource(page dedupe.Key) string { return ledger.ReservationPrefix + string(page[:]) }
 
@@ -45,7 +45,7 @@ func (st *Stage) storeReservation(e *shardpb.Entry, q *quota, s *event.Span) {
 }
 
 func (st *Stage) reserved(page dedupe.Key, now event.Millis) bool {
-	for slot, last := st.slots(now); slot <= last; {
+	for slot, last := st.slots(now); slot <= last && st.Applied.Dedupe().MayHaveReservations(slot); {
 		rest := event.Span{FirstSeq: slot, Summary: event.Summary{Count: 1<<event.PageBits - int(uint16(slot))}}
 		if st.Applied.Dedupe().Overlaps(dedupe.KeyOf(reservationSource(page), slot), &rest) != nil {
 			return true
