@@ -81,24 +81,56 @@ func (c *Client) SendEachAsync(ctx context.Context, b Batch, done func(Ack, erro
 	return c.start(ctx, b, true, done)
 }
 
+// SendManyAsync is SendEachAsync for each of some batches, and far cheaper if they are small. It passes done a batch's index.
+// If it returns an error, it has queued only the batches before some index, and calls done only for those.
+func (c *Client) SendManyAsync(ctx context.Context, batches []Batch, done func(index int, ack Ack, err error)) error {
+	return c.startAll(ctx, batches, true, done)
+}
+
 func (c *Client) start(ctx context.Context, b Batch, each bool, done func(Ack, error)) error {
-	grid := c.grid.Load()
-	if err := b.check(*grid); err != nil {
-		return err
+	return c.startAll(ctx, []Batch{b}, each, func(_ int, ack Ack, err error) { done(ack, err) })
+}
+
+// groupEvents bounds the small batches that take their room and their memory together.
+const groupEvents = 512
+
+func (c *Client) startAll(ctx context.Context, batches []Batch, each bool, done func(int, Ack, error)) error {
+	release := c.room.Release
+	var byShard [event.MaxShards][]piece
+	for from, to := 0, 0; from < len(batches); from = to {
+		grid, events := c.grid.Load(), 0
+		for ; to == from || to < len(batches) && events+len(batches[to].Events) <= min(groupEvents, c.cfg.MaxBufferedEvents); to++ {
+			if err := batches[to].check(*grid); err != nil {
+				return err
+			}
+			events += len(batches[to].Events)
+		}
+		if err := c.reserve(ctx, int64(min(events, c.cfg.MaxBufferedEvents))); err != nil {
+			return err
+		}
+		// The nodes of version 3 give no cluster's name, and refuse digest_each and numbering as unknown fields.
+		named, shards := c.ClusterName() != "", c.Shards()
+		deliveries := make([]delivery, to-from)
+		packer := newPacker(to-from, min(events, groupEvents))
+		for i := range deliveries {
+			b, d := &batches[from+i], &deliveries[i]
+			*d = delivery{ctx: ctx, each: each, reserved: b.Reserved, index: from + i, done: done, release: release, held: int64(min(len(b.Events), c.cfg.MaxBufferedEvents))}
+			if (b.DigestEach || b.NeverReused) && named {
+				d.digestEach = new(b.DigestEach)
+			}
+			if len(grid.Products)+len(grid.Signals) > 0 && named {
+				d.grid = grid
+			}
+			d.split(b, shards, &packer, &byShard)
+		}
+		own := c.table.Load().own
+		for shard := range byShard {
+			if len(byShard[shard]) > 0 {
+				c.enqueue(c.best(own, shardRoute(shard)), byShard[shard])
+				byShard[shard] = byShard[shard][:0]
+			}
+		}
 	}
-	weight := int64(min(len(b.Events), c.cfg.MaxBufferedEvents))
-	if err := c.reserve(ctx, weight); err != nil {
-		return err
-	}
-	d := &delivery{ctx: ctx, each: each, reserved: b.Reserved, done: done, release: c.room.Release, held: weight}
-	// The nodes of version 3 give no cluster's name, and refuse these as unknown fields.
-	if (b.DigestEach || b.NeverReused) && c.ClusterName() != "" {
-		d.digestEach = new(b.DigestEach)
-	}
-	if len(grid.Products)+len(grid.Signals) > 0 && c.ClusterName() != "" {
-		d.grid = grid
-	}
-	c.enqueueAll(d.split(b, c.Shards()))
 	return nil
 }
 
@@ -163,7 +195,8 @@ type delivery struct {
 	each       bool  // a refused event is taken out, and the rest go on
 	reserved   bool
 	digestEach *bool
-	done       func(Ack, error)
+	index      int // that done is given
+	done       func(int, Ack, error)
 	release    func(events int64) // gives back room in the buffer
 
 	mu      sync.Mutex
@@ -188,20 +221,55 @@ type piece struct {
 	inDoubt   bool // an attempt got no clear answer, and may have stored it
 }
 
-func (d *delivery) split(b Batch, shards int) []piece {
-	var pieces []piece
+// split adds a batch's pieces to their shards' lists. None of them may have been queued yet.
+func (d *delivery) split(b *Batch, shards int, p *packer, byShard *[event.MaxShards][]piece) {
 	for seq, page := range event.Pages(b.FirstSeq, b.Events) {
+		shard := int(event.ShardOf(b.Source, seq, shards))
 		for events := range slices.Chunk(page, maxRequestEvents) {
-			pieces = append(pieces, d.newPiece(b.Source, seq, events, int(seq-b.FirstSeq), int(event.ShardOf(b.Source, seq, shards))))
+			piece := d.pack(p, b.Source, seq, events, int(seq-b.FirstSeq), shard)
+			byShard[shard] = append(byShard[shard], piece)
+			d.left += piece.size()
 			seq += uint64(len(events))
 		}
 	}
-	d.expect(pieces, nil)
-	return pieces
+}
+
+// packer has memory for several pieces. Those that don't fit get their own.
+type packer struct {
+	batches []apiv1.Batch
+	blocks  []byte
+}
+
+// About what a block takes: the heads of its columns, and each event.
+const blockHeadBytes, packedEventBytes = 40, 12
+
+func newPacker(pieces, events int) packer {
+	if pieces == 1 {
+		return packer{}
+	}
+	return packer{make([]apiv1.Batch, pieces), make([]byte, 0, pieces*blockHeadBytes+events*packedEventBytes)}
+}
+
+func (p *packer) pack(events []Event) *apiv1.Batch {
+	if len(p.batches) == 0 {
+		p.batches = make([]apiv1.Batch, 1)
+	}
+	if size := blockHeadBytes + packedEventBytes*len(events); cap(p.blocks) < size {
+		p.blocks = make([]byte, 0, size+blockHeadBytes)
+	}
+	packed, block := &p.batches[0], event.AppendBlock(p.blocks, events)
+	packed.Packed = slices.Clip(block)
+	p.batches, p.blocks = p.batches[1:], block[len(block):]
+	return packed
 }
 
 func (d *delivery) newPiece(source string, seq uint64, events []Event, first, shard int) piece {
-	packed := &apiv1.Batch{Source: source, FirstSeq: seq, Packed: event.AppendBlock(make([]byte, 0, 64+12*len(events)), events)}
+	return d.pack(new(packer), source, seq, events, first, shard)
+}
+
+func (d *delivery) pack(p *packer, source string, seq uint64, events []Event, first, shard int) piece {
+	packed := p.pack(events)
+	packed.Source, packed.FirstSeq = source, seq
 	if d.reserved {
 		packed.Reserved = new(true)
 	}
@@ -246,10 +314,10 @@ func (p piece) settle(ack Ack, err error) {
 	d.mu.Unlock()
 	switch {
 	case last && d.err != nil:
-		d.done(Ack{}, d.err)
+		d.done(d.index, Ack{}, d.err)
 	case last && len(d.refused) > 0:
-		d.done(d.ack, &Refused{Events: inOrder(d.refused)})
+		d.done(d.index, d.ack, &Refused{Events: inOrder(d.refused)})
 	case last:
-		d.done(d.ack, nil)
+		d.done(d.index, d.ack, nil)
 	}
 }

@@ -29,8 +29,7 @@ func (s *session) store(ctx context.Context, runs []run) (dead []letter, _ error
 		if err != nil {
 			return nil, err
 		}
-		again := make([][]run, len(runs))
-		refused := make([][]letter, len(runs))
+		var troubled []int // the runs that need more than counting
 		checks, ctx := errgroup.WithContext(ctx)
 		checks.SetLimit(maxChecksAtOnce)
 		var total client.Ack
@@ -40,8 +39,13 @@ func (s *session) store(ctx context.Context, runs []run) (dead []letter, _ error
 				total.Duplicates += a.ack.Duplicates
 				continue
 			}
+			troubled = append(troubled, i)
+		}
+		again := make([][]run, len(troubled))
+		refused := make([][]letter, len(troubled))
+		for n, i := range troubled {
 			checks.Go(func() (err error) {
-				again[i], refused[i], err = s.heed(ctx, runs[i], answers[i])
+				again[n], refused[n], err = s.heed(ctx, runs[i], answers[i])
 				return err
 			})
 		}
@@ -67,15 +71,17 @@ func (s *session) send(ctx context.Context, runs []run) ([]answer, error) {
 	var unanswered atomic.Int64
 	unanswered.Store(int64(len(runs)))
 	done := make(chan struct{})
-	for i, r := range runs {
-		batch := client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events, NeverReused: s.decoder.Identity.Vouches()}
-		if err := s.Cluster.SendEachAsync(ctx, batch, func(ack client.Ack, err error) {
-			if answers[i] = (answer{ack, err}); unanswered.Add(-1) == 0 {
-				close(done)
-			}
-		}); err != nil {
-			return nil, err
+	batches := make([]client.Batch, len(runs))
+	for i := range runs {
+		r := &runs[i]
+		batches[i] = client.Batch{Source: r.source, FirstSeq: r.firstSeq, Events: r.events, NeverReused: s.decoder.Identity.Vouches()}
+	}
+	if err := s.Cluster.SendManyAsync(ctx, batches, func(i int, ack client.Ack, err error) {
+		if answers[i] = (answer{ack, err}); unanswered.Add(-1) == 0 {
+			close(done)
 		}
+	}); err != nil {
+		return nil, err
 	}
 	select {
 	case <-done:
