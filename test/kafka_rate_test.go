@@ -68,7 +68,7 @@ func TestKafkaSourceRate(t *testing.T) {
 		{"protobuf", byOffset, 3e6, func(ride map[string]any, e event) []byte { return appendRideProto(append(protoFraming, 0), ride, e) }},
 		{"avro", byOffset, 3e6, asAvro},
 		{"by-counter", byCounter, 3e6, asAvro},
-		{"by-id", byOffset + "identity: {name: rides, id: [producer, sequence]}", 5e5, asAvro},
+		{"by-id", byOffset + "identity: {name: rides, id: [producer, sequence]}", 3e6, asAvro},
 	} {
 		t.Run(way.name, func(t *testing.T) {
 			const each, producers = 10_000, 50

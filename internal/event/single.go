@@ -16,7 +16,7 @@ func readSingle(block []byte, e *Event) bool {
 	var values [5]uint64 // time, cell, tag, actor and fare
 	rest := block[1:]
 	for i := 0; i < 4 || i == 4 && values[2]&tagHasFare != 0; i++ {
-		base, size := binary.Uvarint(rest)
+		base, size := Uvarint(rest)
 		if size <= 0 || len(rest) < size+2 || rest[size]|rest[size+1] != 0 { // the shift and the width
 			return false
 		}

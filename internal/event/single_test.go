@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -25,6 +26,23 @@ func TestASingleEventIsPackedAndReadAsInAnyBlock(t *testing.T) {
 			if want, err := decodeColumns(nil, block); err != nil || !slices.Equal(want, []Event{got}) {
 				t.Fatalf("%x is read as %+v, and not as %+v, %v", block, got, want, err)
 			}
+		}
+	}
+}
+
+func TestUvarintAgreesWithTheLibrary(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	for range 100_000 {
+		buf := make([]byte, r.IntN(13))
+		continued := r.IntN(12)
+		for i := range buf {
+			if buf[i] = byte(r.Uint32()); i < continued {
+				buf[i] |= 0x80
+			}
+		}
+		want, wantSize := binary.Uvarint(buf)
+		if got, size := Uvarint(buf); got != want || size != wantSize {
+			t.Fatalf("%x: got %d in %d bytes, want %d in %d", buf, got, size, want, wantSize)
 		}
 	}
 }

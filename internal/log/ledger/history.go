@@ -87,8 +87,9 @@ func (h *History) add(c quorum.Committed, at *frontier, e *shardpb.Entry) {
 	h.accepted.Bytes += int64(len(spans) + WeighSteps(e.Steps))
 	h.accepted.Steps += int64(len(e.Steps))
 	h.accepted.Records += int64(proto.Size(register.ForTwinOf(h.region, e.Register)))
-	h.accepted.Weight += int64(WeighAll(spans))
-	h.accepted.Digests += digestBytes(spans)
+	weight, digests := measure(spans)
+	h.accepted.Weight += int64(weight)
+	h.accepted.Digests += digests
 	for _, m := range e.Merged {
 		h.accepted.Digests -= digestBytes(m.Fresh) + digestBytes(m.Echoes)
 		h.accepted.Merged += int64(len(m.Fresh) + len(m.Echoes) + WeighSteps(m.Steps))
@@ -288,6 +289,9 @@ func (h *History) Read(closed event.Millis) (batches []feed.Batch, _ []*leasepb.
 	collect := func(spans []byte, origin event.Origin, twinClosed int64) {
 		event.Touch(spans)
 		err = errors.Join(err, EachSpan(spans, func(s *event.Span) error {
+			if len(batches) == cap(batches) {
+				batches = slices.Grow(batches, len(batches)) // append alone grows a long list by only a quarter
+			}
 			if !IsReservation(s) {
 				batches = append(batches, feed.Batch{Origin: origin, TwinClosed: event.Millis(twinClosed), LostAt: s.LostAt, Block: s.Block})
 			}

@@ -53,8 +53,9 @@ func EachSpan(buf []byte, fn func(*event.Span) error) error {
 		buf = buf[1+size+4:]
 		var v [4]uint64
 		for i := range v {
-			v[i], size = binary.Uvarint(buf)
-			if size <= 0 {
+			if len(buf) > 0 && buf[0] < 0x80 {
+				v[i], size = uint64(buf[0]), 1
+			} else if v[i], size = event.Uvarint(buf); size <= 0 {
 				return errBadSpans
 			}
 			buf = buf[size:]
@@ -97,20 +98,24 @@ func Weigh(s *event.Span) int {
 }
 
 // WeighAll weighs a well-formed list of spans.
-func WeighAll(spans []byte) (bytes int) {
-	_ = EachSpan(spans, func(s *event.Span) error {
-		bytes += Weigh(s)
-		return nil
-	})
-	return max(bytes, len(spans))
+func WeighAll(spans []byte) int {
+	weight, _ := measure(spans)
+	return weight
 }
 
-func digestBytes(spans []byte) (bytes int64) {
+// measure returns the weight of a well-formed list of spans, and the bytes of their events' digests.
+func measure(spans []byte) (weight int, digests int64) {
 	_ = EachSpan(spans, func(s *event.Span) error {
-		bytes += int64(dedupe.DigestsCost(s))
+		weight += Weigh(s)
+		digests += int64(dedupe.DigestsCost(s))
 		return nil
 	})
-	return bytes
+	return max(weight, len(spans)), digests
+}
+
+func digestBytes(spans []byte) int64 {
+	_, digests := measure(spans)
+	return digests
 }
 
 // ReservationPrefix begins the source of a span that reserves a page of seqs. It is not UTF-8, so no client's source has it.
