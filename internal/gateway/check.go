@@ -50,7 +50,7 @@ func (g *Gateway) partsOf(client admission.Client, req *apiv1.SendRequest) (part
 		s := event.ShardOf(span.Source, span.FirstSeq, g.Cluster.Shards)
 		i := slices.IndexFunc(parts, func(p forward.Part) bool { return p.Shard == s })
 		if i < 0 {
-			expected := 1 + (len(req.Batches)-b)*9/8/g.Cluster.Shards
+			expected := 1 + (len(req.Batches)-b)*9/8/max(g.Cluster.Shards, int(s)+1)
 			i, parts = len(parts), append(parts, forward.Part{Shard: s, Client: client, Spans: make([]event.Span, 0, expected)})
 		}
 		parts[i].Spans, parts[i].Batches = append(parts[i].Spans, span), append(parts[i].Batches, b)

@@ -167,7 +167,7 @@ func (w *worker) identify(i int) (err error) {
 		}
 	}
 	w.out.sources[i] = source
-	if err == nil {
+	if err == nil && !w.Identity.SpeltAlike(w.values) {
 		if w.source = w.Identity.OtherSource(w.values, w.source); string(w.source) != source {
 			w.out.others[i] = otherName{string(w.source), w.Identity.SharesFormerName(w.values)}
 		}

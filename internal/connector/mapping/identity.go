@@ -89,6 +89,19 @@ func (id *Identity) Of(record Record, buffer []byte) (source []byte, seq uint64,
 	return id.spelt(record, buffer, spelling)
 }
 
+// SpeltAlike reports whether both readings spell each part of a record's name alike. It is far quicker than to compare OtherSource.
+func (id *Identity) SpeltAlike(record Record) bool {
+	parts := id.parts()
+	for i := range parts {
+		if value := parts[i].in(record); value.kind != wholeKind {
+			if text := value.String(); spelling(value, text) != version4Spelling(value, text) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // OtherSource returns the source that a record, for which Of has succeeded, has under the other reading: see Mapping.AsVersion4.
 func (id *Identity) OtherSource(record Record, buffer []byte) []byte {
 	spell := version4Spelling
