@@ -30,6 +30,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 | [one-slow-node](one-slow-node.md) | Limits by node, extra pulls, and reads from the twin |
 | [growth](growth.md) | Why dozens of new nodes paused three busy ones |
 | [96-machines-at-version-6](runs/96-machines-at-version-6.md) | Why 96 machines miss the large gate, and two cures that failed |
+| [identities-by-id](identities-by-id.md) | What a source for each record costs the nodes and the Kafka source |
 | [price-lists-and-labels](price-lists-and-labels.md) | Hundredths, floors and labels |
 | [area-windows](area-windows.md) | How an area's windows are listed, and many cells recounted in one pass |
 | [stopped-feeds](stopped-feeds.md) | How a feed that has stopped is noticed |

@@ -50,6 +50,7 @@ In a model with the real meter's delay, and room for five times the live rate, t
 
 The drain now opens with such leaps, 1.8 s apart, and goes on as before once the room is under 0.3. In the controller's test, which gives no credit for overshoot, the loss fell from 4.0 to 2.6 s, and on a nearly idle cluster from 5.1 to 3.9.
 At 1.6 s apart the idle cluster overshot by 36%.
+Under a small load the first leap fell short of the guaranteed share, and the drain then waited 1.8 s for nothing, which `TestTheShippersWindowWidensWithADrain` caught. Such a drain now grows as before. Leaping from that share instead took 1.9 times the room.
 
 ## Savings
 
