@@ -3,7 +3,7 @@
 **The problem.** Plain gRPC calls went through connect-go on net/http, whose HTTP/2 server passes each frame between several goroutines. `bench --via grpc` failed at the full load.
 [An earlier trial](edge-servers.md) chose grpc-go. But the client port has many rules (tokens, addressees, budgets, limits, errors, metrics), and all of them are HTTP handlers.
 
-**The decision.** `internal/edge/grpcserver` uses grpc-go only as a transport, and gives each call to the port's own `http.Handler` as an HTTP/2 request.
+**The decision.** `internal/gateway/grpcserver` uses grpc-go only as a transport, and gives each call to the port's own `http.Handler` as an HTTP/2 request.
 So no rule is written twice, and `twinsurge edge` can pass a call on with a plain reverse proxy. `TestBothServersGiveTheSameGRPCAnswers` compares the headers, bodies and trailers of 22 requests under the two servers.
 
 Handlers of grpc-go's own for the busy methods were not built. By the profiles below they would save connect-go's part, about a tenth of a unary call and less on a stream, and would need every rule again.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
+	"github.com/twinsurge/twinsurge/internal/gateway/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
+	"github.com/twinsurge/twinsurge/internal/gateway/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/twinsurge/twinsurge/internal/admission"
-	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
+	"github.com/twinsurge/twinsurge/internal/gateway/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/timing"
 )
 

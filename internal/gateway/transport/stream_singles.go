@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/express"
+	"github.com/twinsurge/twinsurge/internal/gateway/grpcserver"
 	"github.com/twinsurge/twinsurge/internal/refusal"
 )
 

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/twinsurge/twinsurge/internal/edge/grpcserver"
+	"github.com/twinsurge/twinsurge/internal/gateway/grpcserver"
 )
 
 // trailersOnly sends a gRPC answer that ends before it has begun as a single frame of headers,
