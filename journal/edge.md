@@ -76,3 +76,9 @@ straight at a node took 1.6 s, and gave a partial price of the other region. Suc
 - An edge packs only events without a product or signal quickly, since its numbers for those could be out of date.
 - Its reads of many cells go to any one node, and all its calls use the client port.
 - An edge without `--certs` decodes a stranger's request before a node refuses it, so a malformed one gets 400 in place of 401.
+
+## Two things that were seen once, and not traced
+
+- `chaos --seed 3 --edges`, on a machine with far more work than cores, found one read of 33 multipliers that was partial during a stampede. The read went straight to a node.
+- In a heavy overload of e967de65, before these changes, one send was refused because the region's log "must be rebuilt". No log of any of the six nodes shows that stage, or any new life after the founding.
+  Many other clusters ran on that machine, so a plain sender may have reached one of those at a reused port. That is a guess.
