@@ -80,7 +80,7 @@ for streams in False, bool(importlib.util.find_spec("grpc")):
 		must(t, script.Run())
 		for i, way := range [][]string{{"--dir", c.dir}, {"--addr", address + "," + live, "--cluster", ours}} {
 			line := fmt.Sprintf(`{"time_ms": %d, "cell": %q, "kind": "RIDE_REQUEST", "actor": %d}`, time.Now().UnixMilli(), r.cell, 2*round+i)
-			o := execute(line, append([]string{"send", "-", "--region", east}, way...)...)
+			o := execute(line, append([]string{"send", "-", "--distinct-from", "offsets", "--region", east}, way...)...)
 			must(t, unless(o.err == nil, "%v", o))
 			run(t, append([]string{"cap", "set", "4.9", "--region", east}, way...)...)
 			var seen struct {

@@ -52,7 +52,7 @@ func TestAUsersOwnEtcd(t *testing.T) {
 	load.flows()
 	c.waitUntilHealthy()
 	for _, n := range c.Nodes() {
-		if ports := listeningPorts(t, n.PID); len(ports) != 2 {
+		if ports := listeningPorts(t, n.PID); len(ports) != 3 { // for clients, readers and peers
 			t.Fatalf("%s listens on %v: it should have no etcd of its own", n.Name, ports)
 		}
 	}

@@ -298,6 +298,22 @@ func TestThePricesOfVersion1OutlastALeapThatIsInDoubt(t *testing.T) {
 	u.checkPrices(west)
 }
 
+// This fixes the formats of version 6: a later build must open what an earlier one of that version wrote.
+func TestThePriceListsOfVersion6OpenWhole(t *testing.T) {
+	t.Parallel()
+	u := unpack(t, "6-cut")
+	u.setClocksBack()
+	u.startAll()
+	for _, region := range regions {
+		u.sendMore(region)
+	}
+	u.checkCounts(0, u.StoppedMs/1000*1000)
+	for _, region := range regions {
+		u.checkPrices(region)
+	}
+	u.checkFinished()
+}
+
 // The directories were written with clocks 100 days back. The backlog still merges, and what both regions took counts once.
 func TestAnEarlierReleasesDataOpensMonthsLater(t *testing.T) {
 	long(t)

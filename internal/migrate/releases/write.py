@@ -195,6 +195,16 @@ def restarted_in_a_cut(c: Cluster) -> None:
     c.send_everywhere()
 
 
+def with_a_price_list(c: Cluster) -> None:
+    """Stores what version 6 added to prices: hundredths, a floor and labels."""
+    arms = [{"label": "control"}, {"label": "gentle", "max": 1.75}]
+    rules = [{"areas": OTHERS[:2], "tick": 0.05, "min": 1.25, "switchback": {"every_ms": 60_000, "seed": 7, "arms": arms}},
+             {"max": 3.85, "label": "usual"}]
+    c.run("policy", "put", "-", "--reason", "a price list", stdin=json.dumps({"rules": rules}))
+    until("the price falls", lambda: c.price("west", SURGING)["multiplier"] == 3.85)
+    restarted_in_a_cut(c)
+
+
 def rebuilt(c: Cluster) -> None:
     c.override()
     c.run("region", "rebuild", "east", "--timeout", "3m")
@@ -213,6 +223,7 @@ CASES: dict[str, tuple[str, int, Callable[[Cluster], None]]] = {
     "4-rebuilt": ("263c8dce", 4, rebuilt),
     "5-cut": ("9e3ba8e0", 5, restarted_in_a_cut),
     "5-rebuilt": ("9e3ba8e0", 5, rebuilt),
+    "6-cut": ("84b0a4a8", 6, with_a_price_list),
 }
 
 
