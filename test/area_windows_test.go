@@ -51,6 +51,10 @@ func TestAnAreasWindowsAreThoseOfItsCells(t *testing.T) {
 	fails(t, "give a later --from", "export", file, "--windows", "1m", "--from", "2h", "--dir", c.dir)
 	contains(t, c.run("export", file, "--windows", "1s"), "Wrote 15 windows")
 
+	example := shellBlocks(t, "areas.md", 1, "$NODE", c.any(west), "--from 10m", "--from 10m --dir "+c.dir)[0]
+	printed := c.followGuide(t.TempDir(), example)
+	contains(t, printed, cells[0], "windows to windows.parquet")
+
 	c.run("cluster", "cut")
 	c.send(sent, west, randomBatch(100, cells[5]))
 	time.Sleep(3 * time.Second)

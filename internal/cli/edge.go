@@ -67,6 +67,8 @@ func (o *edgeOptions) run(ctx context.Context) error {
 		return err
 	}
 	go credentials.Refresh(ctx, logger)
+	trail := o.auditTrail("edge")
+	defer trail.Summarize()
 	clients, err := net.Listen("tcp", o.listen)
 	if err != nil {
 		return err
@@ -80,7 +82,7 @@ func (o *edgeOptions) run(ctx context.Context) error {
 		defer readers.Close()
 	}
 	e, err := o.meetNodes(ctx, edge.Config{URLs: config.URLs, Token: strings.TrimSpace(strings.TrimPrefix(config.Token, "\ufeff")), TLS: config.TLS,
-		Credentials: credentials, Exposed: o.insecure, Logger: logger})
+		Credentials: credentials, Exposed: o.insecure, Logger: logger, Audit: trail})
 	if err != nil {
 		return err
 	}

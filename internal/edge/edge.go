@@ -27,6 +27,7 @@ import (
 	"github.com/twinsurge/twinsurge/internal/event"
 	"github.com/twinsurge/twinsurge/internal/gateway/fastpath"
 	"github.com/twinsurge/twinsurge/internal/gateway/transport"
+	"github.com/twinsurge/twinsurge/internal/platform/audit"
 	"github.com/twinsurge/twinsurge/internal/platform/memory"
 	"github.com/twinsurge/twinsurge/internal/platform/security"
 	"github.com/twinsurge/twinsurge/internal/platform/socket"
@@ -57,6 +58,7 @@ type Config struct {
 	Credentials *security.Credentials
 	Exposed     bool
 	Logger      *slog.Logger
+	Audit       *audit.Trail // if nil, audit lines go to Logger
 }
 
 // Edge is one edge.
@@ -98,7 +100,7 @@ func (e *Edge) openPort() {
 	grid := event.Grid{Resolution: e.nodes.table.Load().grid.Resolution}
 	limit, _ := memory.Measure(os.DirFS("/"))
 	p := transport.New(transport.Config{Cluster: e.Cluster, Region: e.Region, Node: e.Name, Grid: func() event.Grid { return grid },
-		Life: e.stopping, Logger: e.Logger, Metrics: metrics,
+		Life: e.stopping, Logger: e.Logger, Audit: e.Audit, Metrics: metrics,
 		Admission: admission.New(runtime.GOMAXPROCS(0), requestBytes), Memory: func() int64 { return limit },
 		Credentials: e.Credentials, Exposed: e.Exposed, IsNode: e.nodes.isNode,
 		Singles: e.serveSingles, ReadGap: func() time.Duration { return route.ReadGap(len(e.nodes.table.Load().members)) },
