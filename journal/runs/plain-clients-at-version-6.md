@@ -29,3 +29,13 @@ No read of the new build failed or was partial. It still misses 7 cores, and 20 
 |---|---|---|
 | Thousands of events per CPU-second | 470, 537, 576 | 561, 589, 457 |
 | Single read p99, ms | 18, 12, 13 | 13, 14, 20 |
+
+| with them, and the pricing features | 9e3ba8e0 | e6839663 |
+|---|---|---|
+| Thousands of events per CPU-second | 453, 561, 550 | 540, 605, 499 |
+| Single read p99, ms | 21, 12, 13 | 11, 15, 80 |
+| Ack p99, ms | 76, 63, 63 | 63, 64, 143 |
+| The same with `--reads 0`: thousands of events per CPU-second | 752, 776, 774 | 847, 922, 579 |
+| CPU-seconds that the host withheld in each pair of runs | 0.4, 0.3, 0.4 | 0.9, 0.2, 266 |
+
+The new build's third pair missed the steady gate, on a host that withheld much of its time. The targets of 600,000 and 900,000 are for full windows, which these runs did not have.
