@@ -54,3 +54,9 @@ Seven tests failed for reasons in the code, and none for want of CPU:
 | 01c54f23 | 13 min 31 s | Failed: a lint in the benchmark, a test's nil logger, and a Kafka test that expected the old default for reused offsets |
 | f1f064be | 13 min 25 s | Passed |
 | f1f064be | Stopped at the failure | `TestALeaderThatTakesNoNewConnectionsGivesWay` failed by chance. A new cluster was spreading its leaders, so the node led no log for 37 ms, and the test asked `/readyz` before the fault was found. It now first waits for status to name the node |
+
+## A raced test that had too few cores
+
+`TestEveryWayInCountsTheSame` failed once under the race detector, with reads and price probes that timed out. It shared seven cores with two other raced clusters.
+On three cores by itself, e967de65 failed reads in two runs of four, and e6839663 in four of four; both had delays of seconds. So the test was starved, and the fixed shares for reads may have made that a little worse.
+It now runs by itself after the other steps, with the same load and limits.
