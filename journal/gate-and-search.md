@@ -60,3 +60,8 @@ Seven tests failed for reasons in the code, and none for want of CPU:
 `TestEveryWayInCountsTheSame` failed once under the race detector, with reads and price probes that timed out. It shared seven cores with two other raced clusters.
 On three cores by itself, e967de65 failed reads in two runs of four, and e6839663 in four of four; both had delays of seconds. So the test was starved, and the fixed shares for reads may have made that a little worse.
 It now runs by itself after the other steps, with the same load and limits.
+
+## Two more failures, on a slow host
+
+- `TestThePriceListGuide` sent its crowd before the new policy had reached the holder, so the first steps were in tenths. That is inferred from the mirror's `previous` of 1.3 at version 3. The test now waits for the price's watermark first.
+- `TestAStoppingLeaderHandsOverToALiveMember` failed once, when etcd's fifth transfer of its lead timed out. Neither the test nor its package had changed. It is not traced, and not fixed.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	apiv1 "github.com/twinsurge/twinsurge/api/v1"
 	"github.com/twinsurge/twinsurge/client"
@@ -82,6 +83,7 @@ func TestThePriceListGuide(t *testing.T) {
 	blocks := shellBlocks(t, "price-lists.md", 3)
 	mirror := c.mirrorOf(c.dialEast(), false)
 	c.followGuide(t.TempDir(), blocks[0])
+	c.priceAfter(cell, time.Now().UnixMilli()) // a policy binds only from when the watermark has reached it
 	c.crowd(cell)
 	c.priceReaches(cell, 1.37)
 	c.mirrorGives(mirror, cell, func(m *apiv1.Multiplier) bool { return m.Multiplier == 1.37 && m.Previous == 1.26 })

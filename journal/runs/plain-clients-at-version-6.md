@@ -39,3 +39,15 @@ No read of the new build failed or was partial. It still misses 7 cores, and 20 
 | CPU-seconds that the host withheld in each pair of runs | 0.4, 0.3, 0.4 | 0.9, 0.2, 266 |
 
 The new build's third pair missed the steady gate, on a host that withheld much of its time. The targets of 600,000 and 900,000 are for full windows, which these runs did not have.
+
+## A cut of 40 s, on 12 cores
+
+    scripts/on-cores 12 /tmp/run --scale 1 --scenario long-cut --cut 40s --fill 3s --settle 5s --fault-at 3s --duration 60s
+
+| | 9e3ba8e0 | 1cfab633 |
+|---|---|---|
+| Drained in, s | 30, 15, 13 | 9.4, 9.5, 18 |
+| Ack p99, ms | 336, 85, 74 | 84, 84, 92 |
+| CPU-seconds that the host withheld | 3, 10, 14 | 1, 1, 62 |
+
+The target is a tenth of the cut's length. Ten minutes were not run.
