@@ -143,10 +143,12 @@ func (p *Publisher) multiplier(id event.Range, r *priced, locked replica.Locked,
 	}
 	goal := min(terms.Goal(out.Value, target), ceiling)
 	checkedAt, inTerm := r.lastChecked(cell, next)
-	if out.OnItsWayTo(goal, terms) { // it is still right, but only for its own date, so that a climb that stalls turns partial
+	// A label comes from the policy that the holder has followed, so the watermark must not pass a later one.
+	followed := r.Followed(p.region) == board.ToFollow(books.Book)
+	if followed && out.OnItsWayTo(goal, terms) { // it is still right, but only for its own date, so that a climb that stalls turns partial
 		checkedAt = max(checkedAt, out.Published)
 	}
-	switch followed := r.Followed(p.region) == board.ToFollow(books.Book); {
+	switch {
 	case out.Value == target && out.Published == 0 && followed:
 		out.Cap = heldBy
 	case out.Value == goal && followed:
