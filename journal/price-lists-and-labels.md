@@ -56,11 +56,12 @@ All 1,383,312 publications of that backtest were the same, with their inputs. On
 
 ## A label at the heal
 
-`chaos --seed 1 --duration 3m --passive --default-ranges` reported one `policy_broken` at 1cfab633, after passing at two earlier commits. **It is not fixed.** Times are the last digits of Unix milliseconds.
+`chaos --seed 1 --duration 3m --passive --default-ranges` reported one `policy_broken` at 1cfab633, after passing at two earlier commits. Times are the last digits of Unix milliseconds.
 
 - In a long cut the west took a policy with a switchback (version …7843, committed at 80421). The east took one with a `max` of 1.25 and no label (version …9148, at 81074), which wins.
 - Through the cut, a cell of the west read 1.1 with the label "gentle", published at 83750, and a watermark of 41290. That is right.
 - At the heal one read had `as_of_ms` 91578, the same publication and label, `partial`, and **a watermark of 83750**, which is past the winner's commit time. "Gentle" is the losing policy's arm for that time. The price obeyed both policies.
 
-The likely cause is that the watermark rose before the step that records the change of policy was committed. The label would then be true to what the owner followed, and the watermark too high.
-The fix would be to keep a price's watermark below a policy's commit time until that step is in. That is a guess from the record: the code was not traced.
+That watermark is the publication's own date, and only one line gives a read that: a price that is a whole stride toward its goal counts as right for its date (`publisher/reads.go`).
+It did so under the new policy, before the step that records the change of policy was committed. The line now applies only once the holder has followed the latest policy.
+**The fault was not repeated, and the fix has no test yet.** The publisher's tests, 20 simulator seeds with experiments, and both planted bugs in labels behave as before.
